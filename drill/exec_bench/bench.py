@@ -256,6 +256,7 @@ def main() -> int:
         os.execvp("unshare", ["unshare", *isolation, sys.executable, "-B", *sys.argv])
     with tempfile.TemporaryDirectory(dir=options.disk) as disk:
         sidecar = [options.sidecar or options.bin / "hitless-exec", *options.option]
+        sidecar += ["--on-succession", "keep"] * (options.program == "ngap" and not options.sidecar)  # It has no UEs.
         if options.room:
             shell("; ".join(f"mount -m -t tmpfs -o size={options.room} state {disk}/{host}" for host in HOSTS))
         pair = Pair(options.bin / "hitless", sidecar, Path(disk))

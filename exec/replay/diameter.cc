@@ -10,15 +10,18 @@ namespace {
 constexpr size_t kDiameterHeaderSize = 20;
 constexpr size_t kIdentifiersAt = 12;  // hop-by-hop and end-to-end, up to the header's end
 constexpr uint32_t kCapabilitiesExchange = 257, kDeviceWatchdog = 280, kDisconnectPeer = 282;
+constexpr uint32_t kAuthApplicationId = 258, kAcctApplicationId = 259, kRelayApplication = UINT32_MAX;
 constexpr uint32_t kOriginHost = 264, kResultCode = 268, kOriginStateId = 278, kOriginRealm = 296;
 constexpr uint8_t kRequestBit = 0x80, kVendorBit = 0x80;
 
-// The first base AVP with that code, with its header and without its padding. Empty if there is none.
-ByteView FindAvp(ByteView message, uint32_t code) {
+// The first base AVP with that code, and that value if one is given. It comes with its header and without its padding,
+// and is empty if there is none.
+ByteView FindAvp(ByteView message, uint32_t code, std::optional<uint32_t> value = std::nullopt) {
   for (size_t at = kDiameterHeaderSize, size = 0; at + 8 <= message.size(); at += (size + 3) & ~size_t{3}) {
     size = NumberAt(message, at + 5, 3);
     if (size < 8 || at + size > message.size()) break;
-    if (NumberAt(message, at, 4) == code && (message[at + 4] & kVendorBit) == 0) return message.subspan(at, size);
+    if (NumberAt(message, at, 4) != code || (message[at + 4] & kVendorBit) != 0) continue;
+    if (!value || NumberAt(message, at + 8, 4) == value) return message.subspan(at, size);
   }
   return {};
 }
@@ -80,6 +83,11 @@ bool IsWatchdogRequest(ByteView message) {
 }
 
 uint32_t OriginStateOf(ByteView message) { return NumberAt(FindAvp(message, kOriginStateId), 8, 4); }
+
+bool IsOfRelay(ByteView capabilities) {
+  return !FindAvp(capabilities, kAuthApplicationId, kRelayApplication).empty() ||
+         !FindAvp(capabilities, kAcctApplicationId, kRelayApplication).empty();
+}
 
 void SetWatchdogsOriginState(Bytes& message, uint32_t state) {
   if (NumberAt(message, 5, 3) != kDeviceWatchdog) return;

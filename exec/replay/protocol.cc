@@ -6,11 +6,18 @@ namespace hitless::exec {
 
 Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port) {
   constexpr std::pair<Protocol, uint32_t> kIdentifiers[] = {
-      {Protocol::kM3ua, 3}, {Protocol::kDiameter, 46}, {Protocol::kNgap, 60}};
-  constexpr uint16_t kM3uaPort = 2905, kNgapPort = 38412;
+      {Protocol::kM3ua, 3}, {Protocol::kS1ap, 18}, {Protocol::kDiameter, 46}, {Protocol::kNgap, 60}};
+  constexpr uint32_t kUnreplayable[] = {
+      1,  2,  4,  5,  6,  7,  10,  // IUA, M2UA, SUA, M2PA, V5UA, H.248, DUA
+      19, 20, 27, 43, 44, 47,      // RUA, HNBAP, X2AP, M2AP, M3AP, Diameter under DTLS
+      61, 62, 64, 66, 67, 68, 69,  // XnAP, F1AP, E1AP, and those and NGAP under DTLS
+      70, 71, 72, 73,              // E2AP, W1AP
+  };
+  constexpr uint16_t kM3uaPort = 2905, kS1apPort = 36412, kNgapPort = 38412;
   for (const auto& [protocol, identifier] : kIdentifiers) {
     if (payload_protocol == identifier) return protocol;
   }
+  if (std::ranges::binary_search(kUnreplayable, payload_protocol)) return Protocol::kUnreplayable;
   if (payload_protocol != 0) return Protocol::kNone;
   // A port may have been drawn by chance, so the message must be that protocol's opening, and of the right length.
   const auto is_on = [&](uint16_t port) { return port == one_port || port == other_port; };
@@ -21,7 +28,8 @@ Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_por
   };
   if (opens(Protocol::kDiameter, NumberAt(message, 1, 3))) return Protocol::kDiameter;
   if (is_on(kM3uaPort) && opens(Protocol::kM3ua, NumberAt(message, 4, 4))) return Protocol::kM3ua;
-  return is_on(kNgapPort) && opens(Protocol::kNgap, StatedSizeOfNgap(message)) ? Protocol::kNgap : Protocol::kNone;
+  if (is_on(kS1apPort) && opens(Protocol::kS1ap, StatedSizeOfRan(message))) return Protocol::kS1ap;
+  return is_on(kNgapPort) && opens(Protocol::kNgap, StatedSizeOfRan(message)) ? Protocol::kNgap : Protocol::kNone;
 }
 
 bool IsSignaling(uint32_t payload_protocol) {
@@ -37,7 +45,7 @@ bool IsSignaling(uint32_t payload_protocol) {
 Move Classify(Protocol protocol, ByteView message) {
   Move move = protocol == Protocol::kM3ua       ? ClassifyM3ua(message)
               : protocol == Protocol::kDiameter ? ClassifyDiameter(message)
-              : protocol == Protocol::kNgap     ? ClassifyNgap(message)
+              : IsRan(protocol)                 ? ClassifyRan(protocol, message)
                                                 : Move{};
   std::ranges::sort(move.keys);
   move.keys.erase(std::unique(move.keys.begin(), move.keys.end()), move.keys.end());

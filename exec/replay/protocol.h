@@ -9,7 +9,25 @@
 // What the sidecar must know of a signaling protocol in order to replay its opening exchange.
 namespace hitless::exec {
 
-enum class Protocol : uint8_t { kNone, kM3ua, kDiameter, kNgap };
+// The values are stored.
+enum class Protocol : uint8_t {
+  kNone,
+  kM3ua,
+  kDiameter,
+  kNgap,
+  kS1ap,
+  kUnreplayable,  // any other that needs an opening exchange
+};
+
+// Between a radio node and its core.
+inline bool IsRan(Protocol protocol) { return protocol == Protocol::kNgap || protocol == Protocol::kS1ap; }
+
+// What a peer is to learn when a new program takes its association over.
+enum class OnSuccession : uint8_t {
+  kKeep,   // nothing, since the program has kept its state
+  kReset,  // that the state is gone, by the mildest means that its protocol has
+  kClose,  // the same, by the association's end
+};
 
 // What one message does in the opening exchange.
 struct Move {
@@ -20,6 +38,8 @@ struct Move {
     kRejection,
     kAnnouncement,  // of a state, unasked and unanswered
     kDoubt,         // says that the destinations in its keys are out of reach, or asks whether they are
+    kReset,
+    kResetAcknowledge,
   };
   // What the procedure does once it is accepted.
   enum class Effect : uint8_t {
@@ -29,6 +49,7 @@ struct Move {
     kUnset,
   };
   static constexpr uint32_t kAnyProcedure = UINT32_MAX;
+  static constexpr uint32_t kOverloaded = 1, kNotOverloaded = 2;  // the states that a core announces to a radio node
 
   Kind kind = Kind::kOther;
   Effect effect = Effect::kOpen;
@@ -73,12 +94,27 @@ Bytes RequestFor(std::span<const Grant> grants, ByteView request);
 // Any request, less those routing contexts and the keys with those identifiers.
 Bytes RequestWithout(std::span<const uint32_t> contexts, std::span<const uint32_t> keys, ByteView request);
 
+// The UE-associated logical connection that a message of NGAP or S1AP is about.
+struct UeConnection {
+  enum class Role : uint8_t { kNone, kOpens, kUses, kComplains, kEnds };
+
+  ByteView cores_id;  // encoded; either may be empty
+  ByteView nodes_id;
+  Role role = Role::kNone;
+};
+UeConnection UeConnectionOf(Protocol protocol, ByteView message);
+// The UE Context Release Command for it, if it has both identifiers.
+std::optional<Bytes> ReleaseOf(Protocol protocol, const UeConnection& connection);
+Bytes ResetOfAll(Protocol protocol);
+Bytes OverloadStop(Protocol protocol);
+uint32_t PayloadProtocolOfRan(Protocol protocol);
+
 // One for each protocol.
 Move ClassifyM3ua(ByteView message);
 Move ClassifyDiameter(ByteView message);
-Move ClassifyNgap(ByteView message);
-size_t StatedSizeOfNgap(ByteView message);
-ByteView RanNodeOf(ByteView message);  // its Global RAN Node ID, or nothing
+Move ClassifyRan(Protocol protocol, ByteView message);
+size_t StatedSizeOfRan(ByteView message);
+ByteView RanNodeOf(Protocol protocol, ByteView message);  // its global identifier, or nothing
 void ReaddressDiameter(ByteView request, Bytes& answer);
 // A request that is about more than the link, and that a successor may so be given again (RFC 6733, 5.5.4).
 bool IsRepeatableRequest(Protocol protocol, ByteView message);
@@ -92,6 +128,8 @@ uint64_t IdentityOfRequest(ByteView request);
 bool IsWatchdogRequest(ByteView message);
 // RFC 6733, 8.16. Zero if the message has none.
 uint32_t OriginStateOf(ByteView message);
+// Whether a capabilities message offers the relay application (2.4). A relay keeps no sessions.
+bool IsOfRelay(ByteView capabilities);
 // Changes only a watchdog or its answer, and only one that has a state.
 void SetWatchdogsOriginState(Bytes& message, uint32_t state);
 // What the peer that sent this capabilities request would answer to a watchdog, but for the identifiers.

@@ -28,8 +28,10 @@ void Replay::PutRegistrationsFirst() {
   const auto first = std::ranges::find_if(left_, sets);
   const std::span steps(first, std::find_if_not(first, left_.end(), sets));
   std::set<uint32_t> registered, activated;
-  for (const Pending& each : steps) (each.registers ? registered : activated).insert(each.keys.begin(), each.keys.end());
-  if (std::ranges::includes(activated, registered)) std::stable_partition(steps.begin(), steps.end(), [](const Pending& each) { return each.registers; });
+  for (const Pending& each : steps)
+    (each.registers ? registered : activated).insert(each.keys.begin(), each.keys.end());
+  if (std::ranges::includes(activated, registered))
+    std::stable_partition(steps.begin(), steps.end(), [](const Pending& each) { return each.registers; });
 }
 
 std::vector<uint32_t> Replay::ContextsDue() const {
@@ -59,7 +61,9 @@ Replay::Verdict Replay::OnWritten(ByteView payload, uint32_t payload_protocol, u
   peer_doubts_ |= move.kind == Move::Kind::kDoubt;
   if (move.kind == Move::Kind::kAnnouncement)
     return OnAnnouncement(move, {{payload.begin(), payload.end()}, payload_protocol, stream});
-  if (move.kind == Move::Kind::kOther || move.kind == Move::Kind::kDoubt || done()) return Verdict::kPass;
+  const bool is_answer = move.kind == Move::Kind::kAcceptance || move.kind == Move::Kind::kRejection;
+  if ((move.kind != Move::Kind::kRequest && !is_answer) || done()) return Verdict::kPass;
+  is_of_relay_ |= protocol_ == Protocol::kDiameter && IsOfRelay(payload);
   const Verdict verdict = move.kind == Move::Kind::kRequest ? OnRequest(move, payload) : OnAnswer(move);
   Advance();
   return verdict;
@@ -68,7 +72,7 @@ Replay::Verdict Replay::OnWritten(ByteView payload, uint32_t payload_protocol, u
 Replay::Verdict Replay::OnAnnouncement(const Move& move, Letter letter) {
   if (move.reassures) return quiet_ && !peer_doubts_ ? Verdict::kSwallow : Verdict::kPass;
   std::erase_if(news_, [&](const auto& each) { return each.first == move.keys; });
-  if (!quiet_) return Verdict::kPass;
+  if (!quiet_ || IsRan(protocol_)) return Verdict::kPass;
   const auto told = std::ranges::find(told_, move.keys, &Announced::keys);
   if (told == told_.end() || told->state != move.state) news_.emplace_back(move.keys, std::move(letter));
   return Verdict::kSwallow;

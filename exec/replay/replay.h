@@ -28,9 +28,12 @@ class Replay {
   // been told of them. To be told twice does it no harm.
   std::vector<Letter> TakeNews();
 
+  // Whether the program has shown that it is a Diameter relay.
+  bool is_of_relay() const { return is_of_relay_; }
   std::vector<uint32_t> ContextsDue() const;  // that the due message registers
   bool HasYetToRegister(uint32_t context) const;
   bool done() const { return left_.empty(); }
+  bool has_due() const { return !due_.empty(); }
 
  private:
   // The peer goes on using the routing contexts that it was given, so a registration is replayed with those named in
@@ -52,6 +55,7 @@ class Replay {
   std::vector<Pending> left_;
   bool awaits_answer_ = false;  // to the first of them
   bool quiet_ = true;
+  bool is_of_relay_ = false;
   bool peer_doubts_;                                            // that some destination is within reach
   std::vector<Announced> told_;                                 // to the peer, by a predecessor
   std::vector<std::pair<std::vector<uint32_t>, Letter>> news_;  // the last for each set of keys, as they were written

@@ -52,7 +52,7 @@ Bytes Transcript::Save() const {
   Bytes saved;
   if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
       !blamed_.empty() || !lapsed_.empty() || link_ != Link::kOnly || dialled_ != 0 || read_mark_ != ReadMark{} ||
-      !forwarded_.empty()) {
+      !forwarded_.empty() || protocol_ == Protocol::kUnreplayable) {
     Encoder{saved}(*this);
   }
   return saved;
@@ -69,8 +69,10 @@ bool Transcript::TakeMarksOf(const Transcript& other) {
 bool Transcript::TakeSessionOf(const Transcript& opener) {
   const auto node_of = [](const Transcript& transcript) {
     for (const Step& step : transcript.steps_) {
-      const bool may_name_it = transcript.protocol_ == Protocol::kNgap && step.asker == Party::kPeer && step.answered;
-      if (const ByteView node = may_name_it ? RanNodeOf(step.from_peer.front().payload) : ByteView(); !node.empty())
+      const bool may_name_it = IsRan(transcript.protocol_) && step.asker == Party::kPeer && step.answered;
+      if (const ByteView node =
+              may_name_it ? RanNodeOf(transcript.protocol_, step.from_peer.front().payload) : ByteView();
+          !node.empty())
         return node;
     }
     return ByteView();
@@ -92,8 +94,17 @@ void Transcript::SetForwarded(std::vector<Forwarded> forwarded) {
 
 bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
                          uint64_t moment) {
+  if (protocol == Protocol::kUnreplayable && protocol_ == Protocol::kNone) {
+    protocol_ = protocol;
+    return true;
+  }
   const Move move = Classify(protocol, payload);
-  if (move.kind == Move::Kind::kOther) return false;
+  if (move.kind == Move::Kind::kReset && from == Party::kProgram) {
+    ++open_resets_;
+    return true;
+  }
+  if (move.kind == Move::Kind::kOther || move.kind == Move::Kind::kReset || move.kind == Move::Kind::kResetAcknowledge)
+    return false;
   if (from == Party::kPeer && move.kind == Move::Kind::kDoubt) return ForgetOverridden(steps_, move);
   protocol_ = protocol;
   if (protocol == Protocol::kDiameter && from == Party::kProgram && move.effect == Move::Effect::kOpen)
@@ -115,6 +126,14 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
     overflowed_ = true;
   }
   return changed;
+}
+
+bool Transcript::OnArrival(ByteView payload, uint64_t tsn) {
+  if (open_resets_ == 0 || tsn <= last_reset_acknowledgement_) return false;
+  if (Classify(protocol_, payload).kind != Move::Kind::kResetAcknowledge) return false;
+  --open_resets_;
+  last_reset_acknowledgement_ = tsn;
+  return true;
 }
 
 bool Transcript::OnRequest(Party asker, const Move& move, Letter letter) {
@@ -326,6 +345,7 @@ void Transcript::Apply(Step step) {
     return is_touched(earlier) && (whole_session || !replayable || Covers(step.keys, earlier.keys));
   });
   if (whole_session) overflowed_ = false;
+  if (whole_session) open_resets_ = 0;
   if (step.effect == Move::Effect::kClose) {
     doubted_.clear();
     blamed_.clear();

@@ -88,6 +88,9 @@ class Transcript {
   bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
                uint64_t moment = 0);
 
+  // Takes each of the peer's messages as soon as it has come, also again. Returns whether it has changed.
+  bool OnArrival(ByteView payload, uint64_t tsn);
+
   bool ForgetOpenRequestsOfPeer() {
     return std::erase_if(steps_, [](const Step& step) { return !step.answered && step.asker == Party::kPeer; }) != 0;
   }
@@ -124,13 +127,16 @@ class Transcript {
   const std::vector<Seniority>& seniorities() const { return seniorities_; }
   // The Origin-State-Id in the program's half of the capabilities exchange, or zero.
   uint32_t origin_state() const { return origin_state_; }
+  // The Resets that the peer has been sent and has yet to acknowledge, and the TSN of the last acknowledgement.
+  uint32_t open_resets() const { return open_resets_; }
+  uint64_t last_reset_acknowledgement() const { return last_reset_acknowledgement_; }
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
           Appended(self.blamed_), Appended(self.link_), Appended(self.read_mark_), Appended(self.forwarded_),
           Appended(self.grants_), Appended(self.origin_state_), Appended(self.lapsed_), Appended(self.seniorities_),
-          Appended(self.dialled_));
+          Appended(self.dialled_), Appended(self.open_resets_), Appended(self.last_reset_acknowledgement_));
   }
 
  private:
@@ -166,6 +172,8 @@ class Transcript {
   std::vector<Step> lapsed_;  // the peer's registrations of earlier sessions
   std::vector<Seniority> seniorities_;
   uint32_t dialled_ = 0;
+  uint32_t open_resets_ = 0;
+  uint64_t last_reset_acknowledgement_ = 0;
 };
 
 }  // namespace hitless::exec

@@ -7,6 +7,7 @@
 #include "channel.h"
 #include "hitless/types.h"
 #include "replay/replay.h"
+#include "replay/reset.h"
 #include "sidecar/addresses.h"
 #include "sidecar/reads.h"
 #include "sidecar/system.h"
@@ -59,7 +60,8 @@ struct Association : std::enable_shared_from_this<Association> {
 
   bool is_up() const { return up.association != 0 && !down; }
   bool is_dialled_from_any_port() const { return up.context != 0 && transcript.link() != Link::kFromChosenPort; }
-  bool is_replaying() const { return replay && !replay->done(); }
+  bool is_replaying() const { return replay && (!replay->done() || replay->has_due()); }
+  bool holds_replay() const { return reset && reset->is_from_node() && reset->is_awaited() && !is_ending(); }
   bool is_ending() const { return down || dues.ending != Ending::kNone || transcript.parting() != Parting{}; }
   bool has_messages() const {
     return std::ranges::any_of(waiting,
@@ -163,8 +165,10 @@ struct Association : std::enable_shared_from_this<Association> {
   Unanswered unanswered;  // as if each answer went back the way that its request came
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
+  std::optional<Reset> reset;
+  bool is_unidentified = false;  // It was inherited with no protocol on record, and no message has come since.
   bool is_last_read_replayed = false;
-  bool failed_replay = false;  // so it is being aborted
+  bool failed_replay = false;  // so it is being ended
   bool cut_off = false;        // a handover could not wait for the program's writes to it, so it is being shut down
 };
 

@@ -13,6 +13,7 @@
 #include "sidecar/ownership.h"
 #include "sidecar/rejoins.h"
 #include "sidecar/replays.h"
+#include "sidecar/resets.h"
 #include "sidecar/retainer.h"
 #include "sidecar/set_aside.h"
 #include "sidecar/settings.h"
@@ -61,6 +62,7 @@ struct Context {
   Outflow outflow{*this};
   Lifecycle lifecycle{*this};
   Replays replays{*this};
+  Resets resets{*this};
   Rejoins rejoins{*this};
   DiameterAnswers answers{*this};
   Calls calls{*this};

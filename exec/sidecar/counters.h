@@ -16,6 +16,10 @@ struct Counters {
   uint64_t replays_done = 0;
   uint64_t replays_failed = 0;
   uint64_t answers_withheld = 0;
+  uint64_t resets_sent = 0;
+  uint64_t resets_ignored = 0;
+  uint64_t messages_voided = 0;
+  uint64_t associations_closed = 0;
   uint64_t sudden_successions = 0;
   uint64_t clean_commits = 0;
   uint64_t doubtful_commits = 0;
@@ -45,6 +49,11 @@ struct Counters {
     visit("replays_done", "Opening exchanges replayed", self.replays_done);
     visit("replays_failed", "Associations aborted since their replay failed", self.replays_failed);
     visit("answers_withheld", "Writes of a replay that were kept from the peer", self.answers_withheld);
+    visit("resets_sent", "NG and S1 Resets sent after a succession", self.resets_sent);
+    visit("resets_ignored", "Those that the peer did not acknowledge in time", self.resets_ignored);
+    visit("messages_voided", "Messages about a predecessor's UEs, kept from the program", self.messages_voided);
+    visit("associations_closed", "Inherited associations shut down so that their peers begin again",
+          self.associations_closed);
     visit("sudden_successions", "Predecessors that vanished, leaving their writes uncounted", self.sudden_successions);
     visit("clean_commits", "Commits of reads after which the program had come to rest", self.clean_commits);
     visit("doubtful_commits", "Commits that have left reads in doubt", self.doubtful_commits);

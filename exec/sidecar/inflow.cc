@@ -25,6 +25,7 @@ void Inflow::OnEvent(client::Association id, client::Event event) {
   if (const auto* const message = event.As<client::Message>()) {
     const Protocol protocol =
         association->ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
+    context_.resets.OnArrival(*association, *message);
     association->carries_diameter |= protocol == Protocol::kDiameter;
     if (association->reads.InheritedFateOf(event.sequence) == ReadMark::Fate::kOpen) {
       context_.forwards.OnRequestRepeated(message->payload);
@@ -65,7 +66,7 @@ void Inflow::Pump(Association& association, bool at_once, size_t most) {
                      (context_.succession.Is<Waiting>() && association.lost);
     return association.state == Association::State::kOpen && !association.is_next && (due || at_once) &&
            !AwaitsEarlierReads(association, association.waiting.front()) && context_.rejoins.Admits(association) &&
-           context_.answers.Admits(association, association.waiting.front()) &&
+           context_.resets.Admits(association) && context_.answers.Admits(association, association.waiting.front()) &&
            context_.clearance.Admits(association, association.waiting.front());
   };
   for (; most != 0 && !association.waiting.empty() && may_go(); --most) {
@@ -107,6 +108,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
   Socket* const socket = association.socket;
   auto* message = std::get_if<client::Message>(&event.what);
   if (message && !IsForProgram(association, event.sequence, *message)) message = nullptr;
+  if (message && context_.resets.Withholds(association, *message)) message = nullptr;
   if (socket) context_.replays.BeforeDelivery(association, event);
   if (const auto* const failed = event.As<client::SendFailed>()) {
     const client::Message& sent = failed->message;
@@ -298,14 +300,15 @@ void Inflow::OnMessageRead(Record& record) {
       errand == Errand::kAnswer && context_.forwards.OnAnswerRead(association.up.association, record.payload);
   if (!MayConsume(association, record.sequence)) return;
   if (is_request) context_.forwards.OnRequestRead(association.up.association, record.payload);
+  const bool is_settled = context_.resets.Settles(protocol);
   const Balance::Ordinal ordinal =
-      is_unanswerable || IsOpaqueTraffic(protocol, record.payload)
+      !is_settled && (is_unanswerable || IsOpaqueTraffic(protocol, record.payload))
           ? context_.unfinished.OnRead(association, record.header.serial, ContentOf(protocol, record.payload))
           : 0;
   association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal,
                            context_.unfinished.hands().OnRead(record.header.serial));
   // Its request stays open until this has been relayed, and would bring another answer.
-  if (answers_forward) association.reads.FinishLast();
+  if (answers_forward || is_settled) association.reads.FinishLast();
 }
 
 // For a message that this program will not read. One that the gateway has lost has been set aside already.

@@ -12,6 +12,7 @@ using State = Association::State;
 constexpr Duration kRestartWithin = 1s;
 constexpr Duration kLookForEnd = 200ms;
 constexpr Duration kRivalAnswersWithin = 500ms;
+constexpr Duration kShutDownWithin = 3s;
 
 int ErrorFor(client::Answer answer) {
   constexpr int kErrors[] = {0, EACCES, EADDRINUSE, ENOBUFS, ECONNREFUSED, ETIMEDOUT, ECONNABORTED};
@@ -65,7 +66,9 @@ void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
         association->Describe());
     association->dues.ending = Ending::kAbort;
   }
+  const bool is_kept = !inherited || context_.resets.Inherit(*association);
   if (parting.closed) return Abandon(*association, parting.ending);
+  if (!is_kept) return Abandon(*association, Ending::kShutdown);
   if (association->is_ending()) context_.uplink->Note(*association);
   if (inherited && !association->is_ending()) context_.associations.awaited.insert(association.get());
 
@@ -376,6 +379,14 @@ void Lifecycle::Order(Association& connecting) {
 // it. The election of RFC 6733, 5.6.4 could then end the inherited association. Such a node accepts that one, and
 // withholds its answer until it knows how its own dial has gone. One that dials another peer on that host does not.
 void Lifecycle::DialUnlessRivalled(Association& connecting, Instant decide_at) {
+  // An inherited association that is being shut down still has the ports.
+  const auto is_in_the_way = [&](const auto& entry) {
+    const Association& each = *entry.second;
+    return each.inherited && each.is_up() && each.is_ending() && each.up.local_port == connecting.up.local_port &&
+           each.SharesPeerWith(connecting);
+  };
+  if (context_.now < decide_at + kShutDownWithin && std::ranges::any_of(context_.associations.all, is_in_the_way))
+    return held_dials_.push_back({connecting.shared_from_this(), decide_at});
   for (const Association* const inherited : context_.associations.awaited) {
     if (!MayBeRivals(connecting, *inherited)) continue;
     if (context_.now < decide_at) return held_dials_.push_back({connecting.shared_from_this(), decide_at});
@@ -450,6 +461,7 @@ void Lifecycle::Open(Association& association, sctp_sac_state announcement) {
   }
   context_.sockets.Unplug(socket);
   context_.outflow.Grant(association);
+  context_.resets.Begin(association);
   context_.replays.Begin(association);
   context_.inflow.Pump(association);
 }

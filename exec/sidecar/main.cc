@@ -1,4 +1,5 @@
 // `hitless exec`: runs a program whose SCTP sockets are served by a pair of gateways. docs/exec.md is the guide.
+#include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 
 #include <CLI/CLI.hpp>
@@ -35,15 +36,21 @@ void Declare(CLI::App& app, Settings& settings) {
   option("--certificate-file", "PEM", gateway.certificate_file, "Or a certificate in its name");
   option("--private-key-file", "PEM", gateway.private_key_file, "The certificate's key");
   option("--ca-file", "PEM", gateway.authority_file, "What vouches for the gateways");
-  const std::map<std::string, std::optional<Protocol>> protocols = {{"auto", std::nullopt},
-                                                                    {"m3ua", Protocol::kM3ua},
-                                                                    {"diameter", Protocol::kDiameter},
-                                                                    {"ngap", Protocol::kNgap},
-                                                                    {"none", Protocol::kNone}};
+  const std::map<std::string, std::optional<Protocol>> protocols = {
+      {"auto", std::nullopt},    {"m3ua", Protocol::kM3ua}, {"diameter", Protocol::kDiameter},
+      {"ngap", Protocol::kNgap}, {"s1ap", Protocol::kS1ap}, {"none", Protocol::kNone}};
   app.add_option_function<std::string>(
          "--replay", [&settings, protocols](const std::string& name) { settings.replay = protocols.at(name); },
          "Whose opening exchange a successor is given; auto goes by payload protocol and port")
       ->check(CLI::IsMember(protocols));
+  const std::map<std::string, OnSuccession> policies = {
+      {"keep", OnSuccession::kKeep}, {"reset", OnSuccession::kReset}, {"close", OnSuccession::kClose}};
+  app.add_option_function<std::string>(
+         "--on-succession",
+         [&settings, policies](const std::string& name) { settings.on_succession = policies.at(name); },
+         "How peers learn that this program lacks its predecessor's state; with keep they do not")
+      ->check(CLI::IsMember(policies))
+      ->default_str("reset");
   const auto duration = [&](const char* name, Duration& value, const char* help) {
     app.add_option_function<double>(
            name, [&value](double seconds) { value = FromSeconds(seconds); }, help)
@@ -295,6 +302,7 @@ int Run(Settings settings) {
 }  // namespace hitless::exec
 
 int main(int count, char** arguments) {
+  const absl::Cleanup flush = hitless::exec::FlushStandardError;
   if (count > 1 && arguments[1] == std::string_view("aside")) {
     return hitless::exec::RunAsideCommand(count - 1, arguments + 1);
   }

@@ -43,7 +43,7 @@ void Replays::Begin(Association& association) {
 
 // A session outlasts the association that has opened it, so one that has joined it must replay the opening from now on.
 void Replays::OnDown(const Association& association) {
-  if (association.transcript.protocol() != Protocol::kNgap || !association.transcript.opens_session()) return;
+  if (!IsRan(association.transcript.protocol()) || !association.transcript.opens_session()) return;
   std::map<client::Association, AssociationRef> joiners;
   for (const auto& [id, each] : context_.associations.all) {
     if (each->is_up() && !each->transcript.opens_session()) joiners.emplace(id, each);
@@ -87,7 +87,12 @@ void Replays::StepJuniors() {
   }
 }
 
+void Replays::Resume(Association& association) {
+  if (association.socket && association.is_replaying()) Step(association);
+}
+
 void Replays::GiveDue(Association& association) {
+  if (association.holds_replay()) return;
   for (Letter& letter : association.replay ? association.replay->TakeDue() : std::vector<Letter>()) {
     Record record = MessageRecord(*association.socket, association, std::move(letter), /*unordered=*/false);
     record.role = Record::Role::kReplayed;
@@ -113,8 +118,11 @@ void Replays::Step(Association& association) {
 
 bool Replays::Swallow(Association& association, Write& write) {
   if (!association.replay) return false;
-  // A Diameter peer ends a link on which a watchdog has another state than the capabilities exchange had.
-  if (const uint32_t state = association.transcript.origin_state()) SetWatchdogsOriginState(write.payload, state);
+  // A new Origin-State-Id tells a Diameter peer that the sessions are gone, and some then end the link.
+  const bool hides_restart =
+      context_.settings.on_succession == OnSuccession::kKeep || association.replay->is_of_relay();
+  if (const uint32_t state = association.transcript.origin_state(); state != 0 && hides_restart)
+    SetWatchdogsOriginState(write.payload, state);
   const bool was_replaying = association.is_replaying();
   const Replay::Verdict verdict =
       association.replay->OnWritten(write.payload, ntohl(write.info.sinfo_ppid), write.info.sinfo_stream);
@@ -147,13 +155,17 @@ Instant Replays::ReleaseHeld() {
 // The peer will open a new association, and begin again. Its messages so far are set aside.
 void Replays::Fail(Association& association, std::string_view why) {
   ++context_.counters.replays_failed;
+  if (!association.down) Log("The program {}. Aborting the association with {}.", why, association.Describe());
+  GiveUp(association, Ending::kAbort);
+}
+
+void Replays::GiveUp(Association& association, Ending ending) {
   association.replay.reset();
   association.failed_replay = true;
   association.deadline = kNever;
   context_.associations.awaited.erase(&association);
   if (association.down) return context_.inflow.Pump(association);
-  Log("The program {}. Aborting the association with {}.", why, association.Describe());
-  association.dues.ending = Ending::kAbort;
+  association.dues.ending = std::max(association.dues.ending, ending);
   context_.uplink->Note(association);
 }
 

@@ -20,6 +20,9 @@ class Replays {
   // exchange that the peer has seen.
   bool Swallow(Association& association, Write& write);
   void BeforeDelivery(const Association& association, const client::Event& event);
+  void Resume(Association& association);  // which a Reset has held
+  // The association ends, and its messages are set aside.
+  void GiveUp(Association& association, Ending ending);
   void OnDown(const Association& association);
   void OnDeadline(Association& association);
 

@@ -13,6 +13,7 @@ struct Settings {
   client::Options gateway;
   std::vector<std::string> program;
   std::optional<Protocol> replay;  // by default, each association's is recognized
+  OnSuccession on_succession = OnSuccession::kReset;
   // For the program to take up an association, and again for its replay. Then the association is aborted.
   Duration claim_within = 10s;
   Duration stop_within = 1s;  // for a program that has handed over to end, since its successor may be waiting for that

@@ -128,6 +128,7 @@ void Stack::Tick() {
   if (!is_owner()) return;
   context_.uplink->Retry();
   context_.replays.Tick();
+  context_.resets.Tick();
   context_.lifecycle.Tick();
 }
 

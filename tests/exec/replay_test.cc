@@ -475,7 +475,7 @@ TEST(Recognition, GoesByPayloadProtocolThenByTheOpeningRequest) {
   request[3] = request.size();
   EXPECT_EQ(Recognize(request, 0, 1, 2), Protocol::kDiameter);
   EXPECT_EQ(Recognize({}, 60, 2905, 1), Protocol::kNgap);
-  EXPECT_EQ(Recognize(request, 47, 1, 3868), Protocol::kNone);
+  EXPECT_EQ(Recognize(request, 47, 1, 3868), Protocol::kUnreplayable);
   const Bytes asp_up = {1, 0, 3, 1, 0, 0, 0, 8}, ng_setup = {0, 21, 0, 3, 0, 0, 0};
   EXPECT_EQ(Recognize(asp_up, 0, 2905, 1), Protocol::kM3ua);
   EXPECT_EQ(Recognize(ng_setup, 0, 1, 38412), Protocol::kNgap);

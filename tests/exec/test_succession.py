@@ -142,7 +142,7 @@ def test_ng_setup_is_replayed_before_any_data_and_a_rejection_aborts(linux, prog
     first.wait()
     peers[0].send(b"data")
 
-    second = program()
+    second = program("--on-succession", "keep")
     door = listen(second, port)
     kept, rejected = door.accept(), door.accept()
     assert kept.call("recv", 100) == rejected.call("recv", 100) == NG_SETUP
@@ -169,7 +169,7 @@ def test_a_successor_that_connects_is_given_the_association_and_the_old_answer(l
     set_up_ng(ours, peer)
     crash(first)
 
-    ours = program().machine.socket(style)
+    ours = program("--on-succession", "keep").machine.socket(style)
     ours.send(NG_SETUP, to=(GUEST, port), protocol=NGAP)
     assert ours.call("recv", 100) == NG_SETUP_RESPONSE
     ours.send(b"data", to=(GUEST, port))
@@ -345,7 +345,7 @@ def test_a_program_that_is_still_at_work_is_neither_stopped_nor_given_data_after
     port = next(_ports)
 
     def start():
-        process = run(sys.executable, "-c", SLOW_PROGRAM, port, options=["--replay", "ngap"])
+        process = run(sys.executable, "-c", SLOW_PROGRAM, port, options=["--replay", "ngap", "--on-succession", "keep"])
         process.read_through(b"ready")
         return process
 

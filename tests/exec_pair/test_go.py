@@ -60,7 +60,7 @@ def test_an_ngap_server_answers_each_message_once_through_restarts_kills_and_tak
             assert program.wait(TIMEOUT_S) == 128 + signal.SIGKILL
         else:
             strike(lab, fault, program)
-        program = program if fault == "takeover" else run(amf)
+        program = program if fault == "takeover" else run(amf, "--on-succession", "keep")
         eventually(lambda: len({each[3:] for each in peer.got() + aside.payloads()}) == len(sent) + 1)
     listed = aside.payloads()
     for number, each in enumerate(links):

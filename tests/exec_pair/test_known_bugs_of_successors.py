@@ -88,22 +88,6 @@ while message := ours.recv(100):
     assert (tmp_path / "ledger").read_bytes() == b"second ", "it is stored late"
 
 
-@pytest.mark.xfail(shows="it is not replayed")
-@pytest.mark.parametrize(
-    "protocol, opening, answer",
-    [(4, ASP_UP, ASP_UP_ACK), (18, bytes([0, 17, 0, 3, 0, 0, 0]), bytes([0x20, 17, 0, 3, 0, 0, 0]))],
-    ids=["sua", "s1ap"],
-)
-def test_a_successor_is_given_the_opening_of_any_signaling_protocol(run, peer, port, protocol, opening, answer):
-    text = f"ours = listening().accept()[0]; say('read', ours.recv(100).hex()); ours.send({answer}); ours.recv(100)"
-    first, association = run(text), peer.connect(port)
-    peer.send(association, opening, payload_protocol=protocol)
-    peer.await_last(answer)
-    first.stop()
-    peer.send(association, b"data", payload_protocol=protocol)
-    assert run(text).await_saying("read") == [opening.hex()], "it is not replayed"
-
-
 @pytest.mark.xfail(shows="it has begun again")
 def test_stream_sequence_numbers_go_on_for_a_successor(run, peer, port):
     text = """

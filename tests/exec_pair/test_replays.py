@@ -119,7 +119,7 @@ def test_a_diameter_successors_watchdogs_keep_the_state_that_the_link_was_opened
     peer.await_messages(1)
     for state in 2, 3:
         program.stop()
-        program = run(NEIGHBOUR % (ACCEPT, state))
+        program = run(NEIGHBOUR % (ACCEPT, state), "--on-succession", "keep")
         for command in 280, 271:
             peer.send(association, diameter(0x80, command, bytes(8)))
         answers = peer.await_messages(2 * state - 1)
@@ -148,7 +148,7 @@ def test_a_nodes_second_ngap_association_is_replayed_after_the_setup_on_its_firs
         peer.await_messages(count)
     first.stop()
     peer.send(associations[1], request(46))
-    run(AMF.replace("while True:", "while not time.sleep(0.1):"), "--replay", "ngap")
+    run(AMF.replace("while True:", "while not time.sleep(0.1):"), "--replay", "ngap", "--on-succession", "keep")
     eventually(lambda: len(peer.got()) == 3 or peer.of(hitless.Down))
     assert not peer.of(hitless.Down)
 
@@ -175,6 +175,6 @@ while True:
     is_set_up |= message[1] == 21
     ours.sendto(bytes([0x20 if is_set_up else 0x40, message[1], 0, 3, 0, 0, 0]), sender)
 """
-    run(text, "--replay", "ngap")
+    run(text, "--replay", "ngap", "--on-succession", "keep")
     eventually(lambda: len(peer.got()) == 3 or peer.of(hitless.Down, associations[1]))
     assert not peer.of(hitless.Down, associations[1])

@@ -4,6 +4,7 @@
 #include <fnmatch.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "host/arbiter/etcd_store.h"
@@ -79,6 +80,20 @@ void InParallel(size_t count, size_t threads, const std::function<bool(size_t)>&
       }
     });
   }
+}
+
+// A node reads etcd before it answers, and its routine reads then follow from that moment. Over the time between two
+// of those, the fleet reads no more than it would have anyway, and its reads stay spread afterwards.
+void AskEachPair(size_t count, const std::function<void(size_t)>& ask) {
+  constexpr Duration kLongestGap = 25ms;
+  const Duration poll = pair::Config().arbiter_poll;
+  const Duration gap = std::min<Duration>(poll / std::max<int64_t>(static_cast<int64_t>(count), 1), kLongestGap);
+  std::mutex turn;
+  InParallel(count, kAskedAtOnce, [&](size_t index) {
+    if (const std::lock_guard lock(turn); index > 0) std::this_thread::sleep_for(gap);
+    ask(index);
+    return true;
+  });
 }
 
 }  // namespace hitless::cli

@@ -69,5 +69,7 @@ void PrintSpares(const std::vector<FleetSpare>& spares, Format format);
 
 // Calls `work` with 0, 1, ... `count` - 1 on that many threads, and begins no more once one has returned false.
 void InParallel(size_t count, size_t threads, const std::function<bool(size_t)>& work);
+// Calls `ask` with the index of each pair, many at once, but spread over time so that etcd is not swamped.
+void AskEachPair(size_t count, const std::function<void(size_t)>& ask);
 
 }  // namespace hitless::cli

@@ -46,10 +46,7 @@ Outcome FleetFind(const FleetOptions& options, const std::string& peer, Format f
   absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(options);
   if (!fleet.ok()) return fleet.status();
   std::vector<absl::StatusOr<Json>> answers(fleet->size());
-  InParallel(fleet->size(), kAskedAtOnce, [&](size_t index) {
-    answers[index] = FindIn((*fleet)[index], peer);
-    return true;
-  });
+  AskEachPair(fleet->size(), [&](size_t index) { answers[index] = FindIn((*fleet)[index], peer); });
 
   Json found = Json::array(), unasked = Json::array();
   Table table = {{"PAIR", "PRIMARY", "PEER", "ASSOCIATIONS"}};

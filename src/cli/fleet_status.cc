@@ -116,12 +116,11 @@ Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format
     return Exit::kDone;
   }
   std::vector<std::pair<Health, Json>> rows(fleet->size());
-  InParallel(fleet->size(), kAskedAtOnce, [&](size_t index) {
+  AskEachPair(fleet->size(), [&](size_t index) {
     FleetMember& member = (*fleet)[index];
     member.Refresh();
     const Summary summary = Summarize(member);
     rows[index] = {summary.health, Describe(member, summary, spares)};
-    return true;
   });
   std::stable_sort(rows.begin(), rows.end(), [](const auto& a, const auto& b) { return a.first < b.first; });
 

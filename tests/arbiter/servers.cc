@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -21,6 +22,13 @@ constexpr char kMakeCertificates[] = R"(
   for end in server client; do
     $new -subj /O=$end -CA ca.pem -CAkey ca.key -addext subjectAltName=IP:{} -keyout $end.key -out $end.pem
   done)";
+
+void KeepOnlyLastCore() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  for (int core = 0; CPU_COUNT(&cores) > 1; ++core) CPU_CLR(core, &cores);
+  sched_setaffinity(0, sizeof cores, &cores);
+}
 
 }  // namespace
 
@@ -98,12 +106,13 @@ void Etcd::Start() {
   for (size_t member = 0; member < members_.size(); ++member) {
     const std::string command = fmt::format(
         "cd {0} && exec etcd {1} --listen-peer-urls http://{2}:{3} --listen-client-urls {4} "
-        "--advertise-client-urls {4} {5} --bcrypt-cost 4 {6} 2>>log",
+        "--advertise-client-urls {4} {5} {6} 2>>log",
         folder_.string(), Membership(member), host_, 12380 + 10 * member, ClientUrl(member), timers_,
         tls_ ? "--cert-file server.pem --key-file server.key --trusted-ca-file ca.pem --client-cert-auth" : "");
     members_[member] = fork();
     if (members_[member] != 0) continue;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (has_one_core_) KeepOnlyLastCore();
     _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
   }
   for (size_t member = 0; member < members_.size(); ++member) {
@@ -114,6 +123,18 @@ void Etcd::Start() {
 }
 
 void Etcd::Signal(size_t member, int signal) const { kill(members_.at(member), signal); }
+
+uint64_t Etcd::CountLogins() const {
+  uint64_t sum = 0;
+  for (size_t member = 0; member < members_.size(); ++member) {
+    Run(fmt::format("curl -s {}/metrics | grep '^grpc_server_started_total.*\"Authenticate\"' | cut -d' ' -f2 >logins",
+                    ClientUrl(member)));
+    uint64_t count = 0;
+    if (!(std::ifstream(folder_ / "logins") >> count)) throw std::runtime_error("etcd does not count its logins");
+    sum += count;
+  }
+  return sum;
+}
 
 size_t Etcd::Leader() const {
   Run(Etcdctl() + "endpoint status --cluster | grep '^[^,]*,[^,]*,[^,]*,[^,]*, true' | cut -d, -f1 >leader");

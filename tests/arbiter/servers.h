@@ -59,6 +59,8 @@ class Etcd : public Server {
   void RestoreFromCopy() override;
   Config ConfigFor(const std::string& pair) const override;
 
+  void ConfineToOneCore() { has_one_core_ = true; }  // all members together, from their next start
+  uint64_t CountLogins() const;                      // that its running members have begun
   void Signal(size_t member, int signal) const;
   size_t Leader() const;
   std::string Etcdctl() const;  // the command, with what it needs to connect
@@ -69,6 +71,7 @@ class Etcd : public Server {
 
   const bool tls_;
   const std::string timers_;
+  bool has_one_core_ = false;
   std::string token_ = "first";
   std::vector<pid_t> members_;
 };

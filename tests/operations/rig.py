@@ -77,7 +77,7 @@ def start_etcd(host, url):
     # An arbiter has a disk of its own. On the one that all tests share, their syncs would be an outage of it.
     host.etcd_data = tempfile.TemporaryDirectory(dir="/dev/shm")
     timers = ("--heartbeat-interval", 20, "--election-timeout", 200)
-    host.start("etcd", *urls, *timers, "--bcrypt-cost", 4, "--data-dir", host.etcd_data.name)
+    host.start("etcd", *urls, *timers, "--data-dir", host.etcd_data.name)
     eventually(lambda: host.run("etcdctl", "--endpoints", url, "user", "add", "root:secret").returncode == 0)
     host.shell(f"etcdctl --endpoints {url} auth enable; echo secret >root.password")
 

@@ -38,7 +38,7 @@ class SparedFleet:
         )
         urls = ("--listen-client-urls", f"{ETCD},http://127.0.0.1:2379", "--advertise-client-urls", ETCD)
         urls += ("--listen-peer-urls", PEER, "--initial-advertise-peer-urls", PEER)
-        self.office.start("etcd", *urls, "--initial-cluster", f"default={PEER}", "--bcrypt-cost", 4)
+        self.office.start("etcd", *urls, "--initial-cluster", f"default={PEER}")
         eventually(lambda: self.office.run("etcdctl", "user", "add", "root:secret").returncode == 0)
         self.office.shell("etcdctl auth enable; echo secret >root.password")
         for number, pair in enumerate(self.pairs):

@@ -29,7 +29,7 @@ class Etcd:
         self.process = self.host.start(
             *f"""etcd {MEMBER} --listen-peer-urls http://127.0.0.1:2380 --data-dir {self.folder}/{data}
                 --listen-client-urls {ETCD} --advertise-client-urls {ETCD} --cert-file etcd.pem --key-file etcd.key
-                --heartbeat-interval 20 --election-timeout 200 --bcrypt-cost 4""".split()
+                --heartbeat-interval 20 --election-timeout 200""".split()
         )
 
     def as_root(self, script):

@@ -19,7 +19,7 @@ def test_a_full_etcd_leaves_the_pair_unprotected_until_it_has_room(folder):
     try:
         urls = ("--listen-client-urls", ETCD, "--advertise-client-urls", ETCD, "--listen-peer-urls", ETCD_PEER)
         urls += ("--initial-advertise-peer-urls", ETCD_PEER, "--initial-cluster", f"default={ETCD_PEER}")
-        host.start("etcd", *urls, "--bcrypt-cost", 4, "--quota-backend-bytes", 4 << 20)
+        host.start("etcd", *urls, "--quota-backend-bytes", 4 << 20)
         eventually(lambda: host.run("etcdctl", "user", "add", "root:secret").returncode == 0, 30)
         host.shell("etcdctl auth enable")
         service, link, management = (f"127.1.{net}.1,127.1.{net}.2" for net in (1, 2, 3))

@@ -22,9 +22,6 @@ constexpr Duration kFirstWarmWithin = 5s;
 // If a majority is silent, etcd is busy or cannot answer at all, and asking the others at once only makes it busier.
 constexpr Duration kTimeoutWithMajority = 500ms;
 
-// So that gateways which started together do not all come together.
-Duration RandomUpTo(Duration longest) { return Duration(RandomNumber() % longest.count()); }
-
 }  // namespace
 
 struct EtcdCluster::Call {
@@ -64,8 +61,7 @@ absl::Status EtcdCluster::Check(const Config& config) {
   return absl::OkStatus();
 }
 
-EtcdCluster::EtcdCluster(const Config& config)
-    : least_timeout_(config.timeout), login_{config.user, config.password}, loop_(config) {
+EtcdCluster::EtcdCluster(const Config& config) : least_timeout_(config.timeout), login_(config, loop_), loop_(config) {
   for (const std::string& url : InOrderOfAsking(config)) {
     members_.emplace_back(url.substr(0, url.find_last_not_of('/') + 1), login_, loop_);
   }

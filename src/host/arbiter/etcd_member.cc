@@ -1,11 +1,11 @@
 #include "host/arbiter/etcd_member.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
 
+#include "host/arbiter/etcd_reply.h"
 #include "host/system/clock.h"
 
 namespace hitless::host::arbiter {
@@ -14,35 +14,11 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr char kTransactPath[] = "/v3/kv/txn";
-// Longer than an election, after which a whole fleet logging in at once would swamp etcd.
+// Longer than an election, which is the usual reason for silence.
 constexpr Duration kDoubtTokenAfter = 4s;
-
-absl::StatusOr<Json> Interpret(const absl::StatusOr<HttpResponse>& response) {
-  if (!response.ok()) return response.status();
-  Json json = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  if (response->code == 200 && NumberAt(json, "/header/cluster_id") != 0) return json;
-
-  std::string why = TextAt(json, "/message");
-  if (why.empty()) why = fmt::format("HTTP {}: {:.200}", response->code, response->body);
-  if (response->code == 404) why += "; it takes etcd 3.4 or later, with `enable-grpc-gateway: true`";
-  // A signed token goes stale when any user or role changes. etcd reports that, and a missing one, as a bad argument.
-  if (response->code == 401 || absl::StrContains(why, " is old") || absl::EndsWith(why, "user name is empty")) {
-    return absl::UnauthenticatedError(why);
-  }
-  return response->code == 403 ? absl::PermissionDeniedError(why) : absl::UnavailableError(why);
-}
+constexpr Duration kDoubtEvery = 1s;
 
 }  // namespace
-
-std::string TextAt(const Json& object, const char* path) {
-  const Json::json_pointer pointer(path);
-  return object.contains(pointer) && object[pointer].is_string() ? object[pointer].get<std::string>() : "";
-}
-
-uint64_t NumberAt(const Json& object, const char* path) {
-  uint64_t number = 0;
-  return absl::SimpleAtoi(TextAt(object, path), &number) ? number : 0;
-}
 
 void EtcdMember::Transact(std::string transaction, Done done) {
   PostLoggedIn({url_ + kTransactPath, transaction}, [this, transaction, done](absl::StatusOr<Json> result) {
@@ -95,54 +71,48 @@ void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, 
                });
 }
 
-void EtcdMember::PostLoggedIn(HttpRequest request, Done done) {
-  if (login_.user.empty()) return Post(std::move(request), std::move(done));
-  const auto log_in_then_post = [this, request, done] {
-    LogIn([this, request = request, done](absl::Status status) mutable {
-      request.authorization = login_.token.value_or("");
-      status.ok() ? Post(request, done) : done(status);
-    });
-  };
-  if (!login_.token) return log_in_then_post();
-  request.authorization = *login_.token;
-  Post(std::move(request), [this, log_in_then_post, done](absl::StatusOr<Json> result) {
-    if (absl::IsUnauthenticated(result.status())) return log_in_then_post();
-    if (!result.ok()) DoubtToken();
-    done(std::move(result));
+// Without a token it asks all the same. The refusal shows that this member is alive, and how busy.
+void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
+  request.authorization = login_.token();
+  loop_.Post(request, [this, request, done = std::move(done), may_log_in,
+                       posted_at = Now()](const absl::StatusOr<HttpResponse>& response) {
+    absl::StatusOr<Json> result = InterpretReply(response);
+    if (result.ok()) {
+      login_.OnAccepted();
+      cluster_ = {NumberAt(*result, "/header/cluster_id"), response->asked_at};
+      return done(std::move(result));
+    }
+    if (!absl::IsUnauthenticated(result.status()) || !login_.has_user() || !may_log_in) {
+      if (!request.authorization.empty() && request.authorization == login_.token()) DoubtToken(posted_at);
+      return done(WithUrl(result.status()));
+    }
+    const auto post_again = [this, request, done](const absl::Status& renewal) {
+      renewal.ok() ? PostLoggedIn(request, done, /*may_log_in=*/false) : done(WithUrl(renewal));
+    };
+    if (request.authorization != login_.token()) return post_again(absl::OkStatus());
+    login_.Renew(url_, Now() - response->asked_at, post_again);
   });
 }
 
 // A token names a place in etcd's log. A restored cluster, whose log starts again, does not refuse one from before: it
-// waits to reach that place. The old token stays in use until there is another, so no swap waits for this.
-void EtcdMember::DoubtToken() {
-  if (Now() < std::max(login_.answered_at, doubted_at_) + kDoubtTokenAfter) return;
+// waits to reach that place. That looks like an outage, after which the token would still be good. So the token is
+// blamed only if the member answers a request without it both before and after it has failed one with it.
+void EtcdMember::DoubtToken(Instant failed_request_posted_at) {
+  if (Now() < login_.accepted_at() + kDoubtTokenAfter || Now() < doubted_at_ + kDoubtEvery) return;
   doubted_at_ = Now();
-  LogIn([](absl::Status) {});
+  const auto judge = [this, failed_request_posted_at,
+                      token = login_.token()](const absl::StatusOr<HttpResponse>& response) {
+    const absl::Status status = InterpretReply(response).status();
+    if ((!status.ok() && !absl::IsUnauthenticated(status)) || token != login_.token()) return;
+    if (serves_since_ <= login_.accepted_at()) serves_since_ = Now();
+    if (serves_since_ > failed_request_posted_at) return;
+    login_.Renew(url_, Now() - response->asked_at, [](const absl::Status&) {});
+  };
+  loop_.Post({url_ + "/v3/kv/range", R"({"key": "AA=="})"}, judge);
 }
 
-void EtcdMember::LogIn(std::function<void(absl::Status)> done) {
-  awaiting_login_.push_back(std::move(done));
-  if (awaiting_login_.size() > 1) return;
-  const Json credentials = {{"name", login_.user}, {"password", login_.password}};
-  Post({url_ + "/v3/auth/authenticate", credentials.dump(-1, ' ', false, Json::error_handler_t::replace)},
-       [this](absl::StatusOr<Json> result) {
-         // etcd's own client also carries on without a token then.
-         if (absl::EndsWith(result.status().message(), "authentication is not enabled")) result = Json::object();
-         if (result.ok()) login_.token = TextAt(*result, "/token");
-         for (const auto& waiter : std::exchange(awaiting_login_, {})) waiter(result.status());
-       });
-}
-
-void EtcdMember::Post(HttpRequest request, Done done) {
-  loop_.Post(std::move(request), [this, done = std::move(done)](absl::StatusOr<HttpResponse> response) {
-    absl::StatusOr<Json> result = Interpret(response);
-    if (result.ok()) {
-      login_.answered_at = Now();
-      cluster_ = {NumberAt(*result, "/header/cluster_id"), response->asked_at};
-      return done(std::move(result));
-    }
-    done(absl::Status(result.status().code(), fmt::format("{}: {}", url_, std::string(result.status().message()))));
-  });
+absl::Status EtcdMember::WithUrl(const absl::Status& failure) const {
+  return {failure.code(), fmt::format("{}: {}", url_, std::string(failure.message()))};
 }
 
 }  // namespace hitless::host::arbiter

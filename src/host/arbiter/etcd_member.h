@@ -1,19 +1,11 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 #include <optional>
 
-#include "host/arbiter/http_loop.h"
+#include "host/arbiter/etcd_login.h"
 
 namespace hitless::host::arbiter {
-
-// One member honours the token that another gave, and each costs etcd a bcrypt, so all share it.
-struct EtcdLogin {
-  std::string user;  // empty for none
-  std::string password;
-  std::optional<std::string> token;  // empty while the cluster has its authentication off
-  Instant answered_at = kLongAgo;    // by any member
-};
 
 // Transactions with one member of etcd, through its JSON gateway. It lives on the HttpLoop's thread.
 class EtcdMember {
@@ -45,25 +37,20 @@ class EtcdMember {
 
   void AwaitPoll(std::string read, std::function<void(absl::Status)> done);  // the one under way, or else a new one
   absl::Status Silence() const;
-  void PostLoggedIn(HttpRequest request, Done done);
-  void DoubtToken();
-  void LogIn(std::function<void(absl::Status)> done);
-  void Post(HttpRequest request, Done done);
+  absl::Status WithUrl(const absl::Status& failure) const;
+  void PostLoggedIn(HttpRequest request, Done done, bool may_log_in = true);
+  void DoubtToken(Instant failed_request_posted_at);
 
   const std::string url_;
   EtcdLogin& login_;
   HttpLoop& loop_;
   std::optional<KnownCluster> cluster_;  // from the latest success
-  std::vector<std::function<void(absl::Status)>> awaiting_login_;
   Instant doubted_at_ = kLongAgo;
+  Instant serves_since_ = kLongAgo;  // its first answer without the token, since that was last accepted
   bool polling_ = false;
   std::function<void(absl::Status)> awaiting_poll_;
   std::vector<Done> awaiting_next_poll_;
   bool in_doubt_ = false;  // the latest swap has had no answer, and no read has been answered for its sake since
 };
-
-// The gateway writes a 64-bit number as a string, and leaves it out if it is zero.
-uint64_t NumberAt(const nlohmann::json& object, const char* path);
-std::string TextAt(const nlohmann::json& object, const char* path);
 
 }  // namespace hitless::host::arbiter

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "host/arbiter/etcd_cluster.h"
+#include "host/arbiter/etcd_reply.h"
 #include "host/arbiter/store.h"
 #include "host/system/secure_random.h"
 

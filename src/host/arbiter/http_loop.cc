@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include "base/assert.h"
-#include "host/arbiter/arbiter.h"
 #include "host/system/clock.h"
 
 namespace hitless::host::arbiter {
@@ -71,7 +70,7 @@ struct HttpLoop::Transfer {
     Set(CURLOPT_PROXY, "");
     Set(CURLOPT_NOSIGNAL, 1L);
     Set(CURLOPT_QUICK_EXIT, 1L);  // a timeout does not wait for a name lookup that hangs
-    Set(CURLOPT_TIMEOUT_MS, WholeMilliseconds(kGiveUpAfter));
+    Set(CURLOPT_TIMEOUT_MS, WholeMilliseconds(request.timeout));
     Set(CURLOPT_ERRORBUFFER, error.data());
     Set(CURLOPT_WRITEFUNCTION, &OnBytes);
     Set(CURLOPT_WRITEDATA, this);

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "host/arbiter/config.h"
+#include "host/arbiter/arbiter.h"
 
 namespace hitless::host::arbiter {
 
@@ -21,6 +21,7 @@ struct HttpRequest {
   std::string authorization;
   // Fails with kAborted, sending nothing, rather than use a connection that was not yet open at this time.
   std::optional<Instant> open_since;
+  Duration timeout = kGiveUpAfter;
 };
 
 struct HttpResponse {

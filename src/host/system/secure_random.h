@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/random.h"
+#include "base/time.h"
 
 namespace hitless::host {
 
@@ -18,5 +19,7 @@ class SecureRandom : public Random {
 
 // For any thread that needs one now and then.
 inline uint64_t RandomNumber() { return SecureRandom().Next(); }
+// So that machines which began together do not stay together.
+inline Duration RandomUpTo(Duration longest) { return Duration(RandomNumber() % (longest.count() + 1)); }
 
 }  // namespace hitless::host

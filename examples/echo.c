@@ -52,6 +52,8 @@ static void Handle(hitless_client* client, const hitless_event* event) {
     fflush(stdout);
   } else if (event->type == HITLESS_SPOOLED) {
     spool_is_open = 1;
+  } else if (event->type == HITLESS_SPOOL_WAITS) {
+    fprintf(stderr, "%s\n", event->refusal);
   } else if (event->type == HITLESS_REFUSED) {
     fprintf(stderr, "%s: %s\n", event->endpoint, event->refusal);
   } else if (event->type == HITLESS_REACHABILITY) {

@@ -144,6 +144,8 @@ int main(int argc, char** argv) {
         std::cout << "serving, with " << streams.size() << " associations up" << std::endl;
       } else if (event.As<Spooled>()) {
         ReadSpool(*client);
+      } else if (const auto* waits = event.As<SpoolWaits>()) {
+        std::cerr << waits->reason << '\n';
       } else if (const auto* refused = event.As<Refused>()) {
         std::cerr << refused->endpoint << ": " << refused->reason << '\n';
       } else if (const auto* news = event.As<Reachability>()) {

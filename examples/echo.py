@@ -105,6 +105,8 @@ def serve(client: hitless.Client) -> None:
                     print(f"serving, with {len(streams)} associations up and {echoed} messages echoed", flush=True)
                 case hitless.Spooled():
                     read_spool(client)
+                case hitless.SpoolWaits():
+                    print(event.reason, file=sys.stderr)
                 case hitless.Refused():
                     print(f"{event.endpoint}: {event.reason}", file=sys.stderr)
                 case hitless.Reachability(reachable=True):

@@ -11,7 +11,8 @@ static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLES
               kIs<HITLESS_LOST, Lost> && kIs<HITLESS_SPOOLED, Spooled> && kIs<HITLESS_ACCEPTED, Accepted> &&
               kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused> && kIs<HITLESS_ANSWERED, Answered> &&
               kIs<HITLESS_PATH_CHANGED, PathChanged> && kIs<HITLESS_REACHABILITY, Reachability> &&
-              kIs<HITLESS_WAL_RESUMED, WalResumed> && kIs<HITLESS_TABLE_CHANGED, TableChanged>);
+              kIs<HITLESS_WAL_RESUMED, WalResumed> && kIs<HITLESS_TABLE_CHANGED, TableChanged> &&
+              kIs<HITLESS_SPOOL_WAITS, SpoolWaits>);
 static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
 void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
@@ -84,6 +85,8 @@ void Fill(hitless_event& flat, const Reachability& reachability) {
   flat.refusal = reachability.reason.c_str();
   Flag(flat, reachability.reachable, HITLESS_REACHABLE);
 }
+
+void Fill(hitless_event& flat, const SpoolWaits& waits) { flat.refusal = waits.reason.c_str(); }
 
 void Fill(hitless_event& flat, const WalResumed& resumed) { flat.generation = resumed.number; }
 

@@ -4,8 +4,7 @@ namespace hitless::client {
 
 uint64_t AsideRequests::Add(ByteView change, std::span<const Link> links) {
   constexpr size_t kMostBytes = 64 * kMiB;
-  const auto can_take_it = [](const Link& link) { return link.role().serving && link.role().revision > 0; };
-  const auto is_earlier = [](const Link& link) { return link.has_answered() && link.role().revision == 0; };
+  const auto can_take_it = [](const Link& link) { return link.role().serving; };
   frame::SetAside request{answered_ + frames_.size() + 1};
   Decoder decoder(change);
   decoder(request.change);
@@ -13,8 +12,7 @@ uint64_t AsideRequests::Add(ByteView change, std::span<const Link> links) {
   // bounds them, by reading no more.
   const bool can_wait = request.change.retention.run != 0;
   if (!decoder.ok() || change.size() > frame::kMaxSize / 2 ||
-      (!can_wait && (bytes_ > kMostBytes || std::ranges::none_of(links, can_take_it))) ||
-      std::ranges::any_of(links, is_earlier)) {
+      (!can_wait && (bytes_ > kMostBytes || std::ranges::none_of(links, can_take_it)))) {
     return 0;
   }
   AppendRecord(frames_.emplace_back(Frame{.is_retention = can_wait}).bytes, request);
@@ -24,7 +22,7 @@ uint64_t AsideRequests::Add(ByteView change, std::span<const Link> links) {
 
 void AsideRequests::Flush(std::span<Link> links, const Lineage& lineage) {
   for (Link& link : links) {
-    if (frames_.empty() || !link.Serves(lineage) || link.role().revision == 0) continue;
+    if (frames_.empty() || !link.Serves(lineage)) continue;
     Written& written = written_[&link];
     const uint64_t through = written.generation == link.generation() ? std::max(written.through, answered_) : answered_;
     for (size_t index = through - answered_; index < frames_.size(); ++index)

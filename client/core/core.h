@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "core/aside_requests.h"
+#include "core/last_copies.h"
 #include "core/outage.h"
 #include "core/pair_choice.h"
 #include "core/restoration.h"
@@ -26,6 +27,8 @@ class Core {
   void OnRefused(Instant now, size_t endpoint, const std::string& reason);  // closed, for a reason worth reporting
   Instant Flush(Instant now);
 
+  // Call it before Receive and ReadSpool. The process may have been paused since its last call.
+  void WatchSilence(Instant now);
   void Receive(std::vector<Event>& events, size_t limit);  // appends
   void Recycle(std::span<Event> events) { inbox_.Recycle(events); }
   bool readable() const;
@@ -40,6 +43,7 @@ class Core {
   Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
                         std::optional<ByteView> checkpoint, ByteView changes = {});
   bool HasRoom(Association association);
+  size_t SendBufferOf(Association association) const { return current_ ? current_->SendBufferOf({association}) : 0; }
   void SetReserve(bool open);
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
@@ -75,6 +79,7 @@ class Core {
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
   void ReportRefusal(size_t endpoint, const std::string& reason);
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
+  void HoldWhatIsInDoubt();
   void FollowLineages(Instant now);
   bool HasEnded(const Lineage& lineage) const;
   void Keep(const frame::LineageVoucher& voucher);
@@ -101,6 +106,8 @@ class Core {
   mailbox::WorkerId worker_;
   Inbox inbox_;
   EarlierSends earlier_{inbox_};
+  Silences silences_;
+  LastCopies last_copies_{inbox_, silences_};
   PairChoice pair_;
   Outage outage_;
   std::vector<Link> links_;
@@ -109,7 +116,7 @@ class Core {
   std::deque<Lineage> ended_;                   // the latest that this instance has left for good
   std::deque<frame::LineageVoucher> vouchers_;  // of the latest that it has moved to
   std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
-  SpoolReader spools_{options_, inbox_, losses_};
+  SpoolReader spools_{inbox_, losses_, last_copies_};
   AsideRequests aside_;
   Restoration restoration_;
   Leaving leaving_ = Leaving::kNo;  // since its last event or request

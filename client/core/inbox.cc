@@ -25,7 +25,22 @@ void Inbox::PushOwn(Event event) {
 }
 
 void Inbox::LeaveMessagesToSpool() {
-  const auto is_left = [](const Entry& entry) { return !entry.own && entry.event.As<Message>() != nullptr; };
+  TakeBackMessages([](const Entry& entry) { return !entry.own && entry.event.As<Message>() != nullptr; });
+}
+
+// To take back only the earlier ones would put their streams out of order.
+void Inbox::LeaveLostMessagesTo(const mailbox::KeptLineage& kept) {
+  const auto is_of_it = [&](const Entry& entry) {
+    const Message* const message = entry.event.As<Message>();
+    return entry.own && message != nullptr && message->name.lineage == kept.lineage.number();
+  };
+  const auto is_lacking = [&](const Entry& entry) {
+    return is_of_it(entry) && entry.event.sequence > kept.through.value;
+  };
+  if (std::ranges::none_of(entries_, is_lacking)) TakeBackMessages(is_of_it);
+}
+
+void Inbox::TakeBackMessages(absl::FunctionRef<bool(const Entry&)> is_left) {
   absl::flat_hash_set<Association> cut_short;
   for (Entry& entry : entries_) {
     if (is_left(entry)) cut_short.insert(entry.event.association());
@@ -59,6 +74,11 @@ void Inbox::NoteRefused(Refused refused) {
 void Inbox::NoteReachability(Reachability reachability) {
   if (reachability_.size() == kMaxRefusals) reachability_.pop_front();
   reachability_.push_back(std::move(reachability));
+}
+
+void Inbox::NoteSpoolWaits(const std::string& reason) {
+  spool_waits_ = reason;
+  if (reason.empty()) spool_waits_told_.clear();
 }
 
 void Inbox::NoteAccepted(Ticket ticket) {
@@ -112,6 +132,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
   for (; !writable_.empty() && has_room(); writable_.pop_front()) events.push_back({Writable{writable_.front()}});
   for (; !reachability_.empty() && has_room(); reachability_.pop_front()) events.push_back({reachability_.front()});
+  if (is_spool_wait_due() && has_room()) events.push_back({SpoolWaits{spool_waits_told_ = spool_waits_}});
   if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
   const Place taken_before = taken_;
   const auto return_sends = [&] {
@@ -135,6 +156,12 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
     events.push_back(std::move(entry.event));
     entries_.pop_front();
   }
+}
+
+bool Inbox::has_entry() const {
+  if (entries_.empty()) return false;
+  const Entry& next = entries_.front();
+  return next.own ? !lost_held_ || next.event.As<Message>() == nullptr : !held_;
 }
 
 bool Inbox::IsReturnDue() const {
@@ -202,7 +229,7 @@ void Inbox::ReturnAfterDeposition(SendFailed send) {
 
 bool Inbox::readable() const {
   return has_entry() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
-         spooled_ || IsWalResumptionDue() || (report_acceptance_ && to_report_ > reported_);
+         spooled_ || is_spool_wait_due() || IsWalResumptionDue() || (report_acceptance_ && to_report_ > reported_);
 }
 
 }  // namespace hitless::client

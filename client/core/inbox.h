@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <optional>
 
@@ -25,6 +27,8 @@ class Inbox {
   void LeaveMessagesToSpool();
   // All that has been pushed is then in no mailbox any more, so it outlasts a deposition.
   void PushLost();
+  // Takes back that lineage's messages that wait ahead of a Lost, if the pair has kept them all.
+  void LeaveLostMessagesTo(const mailbox::KeptLineage& kept);
   // Another instance may read the messages that wait ahead of a Lost from their spool.
   void FlagLostMessages();
   // Of the present lineage: another instance may have had those up to this sequence number.
@@ -42,6 +46,7 @@ class Inbox {
   void NoteReachability(Reachability reachability);
   void NoteWalResumption(uint64_t number) { wal_resumptions_.back() = number; }  // zero if there has been none
   void SetSpooled(std::optional<Spooled> spooled) { spooled_ = std::move(spooled); }
+  void NoteSpoolWaits(const std::string& reason);  // empty if none does
   void NoteAccepted(Ticket ticket);
   // No gateway has these requests, but the notices that follow Lost account for them.
   void NoteWrittenOff(Ticket ticket);
@@ -55,8 +60,9 @@ class Inbox {
   std::vector<uint8_t> TakeRoom();
   void Commit(Place through);
   void Depose();
-  // While the application is to finish what it has, it gets no more deliveries.
+  // While the application is to finish what it has, or its ownership is in doubt, it gets no more deliveries.
   void HoldDeliveries(bool held) { held_ = held; }
+  void HoldLostMessages(bool held) { lost_held_ = held; }
 
   bool readable() const;
   // The application has yet to take some of the library's own notices, which would die with it.
@@ -101,12 +107,14 @@ class Inbox {
 
   void NoteGap(Ticket through, Status status);
   Accepted NextAccepted() const;
-  bool has_entry() const { return !entries_.empty() && (!held_ || entries_.front().own); }
+  void TakeBackMessages(absl::FunctionRef<bool(const Entry&)> is_left);
+  bool has_entry() const;
   bool IsReturnDue() const;
   uint64_t wal_resumption() const { return wal_resumptions_.front(); }  // of the lineage that is being read
   bool IsWalResumptionDue() const {
     return owner_ && wal_resumption() != 0 && wal_resumption() != wal_resumption_told_;
   }
+  bool is_spool_wait_due() const { return spool_waits_ != spool_waits_told_; }
   void NoteTaken(const Entry& entry);
 
   bool report_acceptance_;
@@ -118,6 +126,8 @@ class Inbox {
   std::deque<uint64_t> wal_resumptions_{0};  // one for each Lost that waits, and one for the present lineage
   uint64_t wal_resumption_told_ = 0;
   std::optional<Spooled> spooled_;
+  std::string spool_waits_;
+  std::string spool_waits_told_;
   Fifo<Uncommitted> uncommitted_;  // taken
   std::optional<Tally> tally_;     // in place of those
   Tally::Checkpoints lost_checkpoints_;
@@ -136,6 +146,7 @@ class Inbox {
   OwnershipNumber ownership_ = 0;
   bool owner_ = false;
   bool held_ = false;
+  bool lost_held_ = false;
 };
 
 }  // namespace hitless::client

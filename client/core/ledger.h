@@ -22,6 +22,7 @@ class Ledger {
   bool IsUp(AssociationId id) const;
   uint64_t TagsOf(AssociationId id) const;
   uint16_t StreamsOf(AssociationId id) const { return entries_.at(id).streams; }  // of one that is up
+  size_t SendBufferOf(AssociationId id) const { return entries_.at(id).buffer; }  // likewise
   bool empty() const { return entries_.empty(); }
   size_t queued() const { return queued_; }
 

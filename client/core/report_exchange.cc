@@ -29,7 +29,7 @@ void Reporter::WatchApplication(Instant now, bool is_awaited) {
   if (std::exchange(progress_, progress) != progress || !is_awaited) idle_since_ = kNever;
   idle_since_ = std::min(idle_since_, now);
   const bool had_hung = std::exchange(has_hung_, now - idle_since_ >= kPatienceForApplication);
-  if (has_hung_ && !had_hung) inbox_.FlagLostMessages();
+  if (has_hung_ && !had_hung) last_copies_.OnApplicationHung();
 }
 
 void Reporter::Flush(Instant now, std::span<Link> links) {
@@ -41,7 +41,6 @@ void Reporter::Flush(Instant now, std::span<Link> links) {
     const std::optional<Lineage>& offer = link.role().spool;
     const Given due{link.generation(), offer, offer && (has_hung_ || !IsOpen(*offer))};
     if (std::exchange(given_[endpoint], due) == due || !offer) continue;
-    if (link.role().revision < frame::ReportCommits::kRevision) continue;
     frame::ReportCommits given{*offer, due.is_final};
     const CommitReport report = ReportOn(*offer);
     if (report.tenure.instance != mailbox::InstanceId{} && EncodedSize(report) <= frame::ReportCommits::kMaxReport)
@@ -79,7 +78,6 @@ ReportGathering::ReportGathering(Instant now, uint32_t reading, const Lineage& l
       give_up_at_(now + kPatienceForReports) {}
 
 void ReportGathering::Flush(Instant now, Link& link) {
-  if (link.role().revision < frame::ReportCommits::kRevision) state_ = State::kDone;
   if (state_ == State::kAtEndOfRound) {
     if (std::exchange(is_one_at_work_, false)) give_up_at_ = now + kPatienceForReports;
     const bool lacks_some =

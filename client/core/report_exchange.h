@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/last_copies.h"
 #include "core/session.h"
 
 namespace hitless::client {
@@ -8,7 +9,8 @@ namespace hitless::client {
 // until the application has worked off what the library had of that lineage, or has hung over it.
 class Reporter {
  public:
-  Reporter(Inbox& inbox, const std::deque<LostOwnership>& losses) : inbox_(inbox), losses_(losses) {}
+  Reporter(Inbox& inbox, const std::deque<LostOwnership>& losses, LastCopies& last_copies)
+      : inbox_(inbox), losses_(losses), last_copies_(last_copies) {}
 
   void OnDeposed(const Session& owner);
   void Flush(Instant now, std::span<Link> links);
@@ -29,6 +31,7 @@ class Reporter {
 
   Inbox& inbox_;
   const std::deque<LostOwnership>& losses_;
+  LastCopies& last_copies_;
   std::deque<std::pair<Lineage, Tenure>> deposals_;  // the last in each of the latest lineages
   std::pair<Place, Ticket> progress_;                // the application's last event and request
   Instant idle_since_ = kNever;                      // while a spool waits for it

@@ -16,25 +16,25 @@ namespace hitless::client {
 // without hearing of it, so it verifies its ownership before it tells the application of a spool.
 //
 // A release names what the application was given, and the primary's log decides it. The library asks whichever node is
-// primary, even after a deposition, until one has answered.
+// primary, even after a deposition or in a later lineage, until one has answered.
 class SpoolReader {
  public:
-  SpoolReader(const Options& options, Inbox& inbox, const std::deque<LostOwnership>& losses)
-      : options_(options), inbox_(inbox), losses_(losses) {}
+  SpoolReader(Inbox& inbox, const std::deque<LostOwnership>& losses, LastCopies& last_copies)
+      : inbox_(inbox), losses_(losses), reporter_(inbox, losses, last_copies) {}
 
   // Returns whether the frame was about a spool.
   bool OnFrame(const Link& link, const frame::FromGateway& frame);
   // `reads`: the application has been told that it owns the mailbox, and for all we know still does.
   void Flush(Instant now, std::span<Link> links, Session& session, bool reads);
   bool wants_flush() const { return has_new_release_ || wants_blocks(); }
-  // Their lineage has ended. This instance has had all that it has released, whatever became of that.
-  void SettleReleases();
+  // While the ownership is in doubt, Read gives nothing.
+  void Hold(bool held) { is_held_ = held; }
   void OnOwnershipEnded();
   void OnDeposed(const Session& owner) { reporter_.OnDeposed(owner); }
 
   Status Read(std::vector<Event>& events, size_t limit);
   // Read has had nothing to give, and now has.
-  bool readable() const { return pass_.awaited && (!pass_.blocks.empty() || pass_.has_last); }
+  bool readable() const { return pass_.awaited && !is_held_ && (!pass_.blocks.empty() || pass_.has_last); }
   // `owner` is null only if the application has never owned a mailbox.
   Status Release(const Session* owner);
   bool is_being_read() const { return pass_.wanted && pass_.ending != Ending::kReleased; }
@@ -87,6 +87,7 @@ class SpoolReader {
     // owner's never takes effect.
     RequestNumber after;
     bool is_last = false;                 // of its reading
+    bool is_carried = false;              // as in frame::ReleaseSpool
     bool is_followed_by_failure = false;  // The application waits for a later one, which was never asked.
     const Link* link = nullptr;           // where it was last asked, if anywhere
     uint64_t generation = 0;
@@ -102,7 +103,6 @@ class SpoolReader {
   void On(const frame::SpoolGone&) { pass_.gone = true; }
   void OnOutcomeOfPart(bool holds);
   void OnOutcome(bool holds);
-  void TellOfFormerSpools(std::span<const Link> links);
   void FlushRelease(Link* link, const Session& session);
   void FlushPass(Instant now, Link* link, Session& owner);
   void Announce(const Session& owner);
@@ -115,13 +115,13 @@ class SpoolReader {
   const LostOwnership* FindLoss() const;
   const Lineage& lineage() const { return pass_.unreleased.lineage; }
 
-  const Options& options_;
   Inbox& inbox_;
   const std::deque<LostOwnership>& losses_;
 
-  Reporter reporter_{inbox_, losses_};
+  Reporter reporter_;
   std::pair<Lineage, Instant> served_since_;  // as far as this library knows
   Pass pass_;
+  bool is_held_ = false;
   uint32_t readings_ = 0;
   Instant rest_until_ = kLongAgo;
 
@@ -133,7 +133,6 @@ class SpoolReader {
   bool all_released_ = false;    // that the application has read
 
   absl::flat_hash_set<std::pair<uint64_t, mailbox::SpoolDigest>> had_items_;  // by lineage
-  absl::flat_hash_set<mailbox::SpoolId> told_of_;                             // that a gateway of revision 0 offers
   absl::flat_hash_set<uint64_t> announced_;                                   // lineages, in any ownership
 };
 

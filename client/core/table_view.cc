@@ -85,7 +85,7 @@ void TableView::ForgetOwnThrough(RequestNumber through) {
 }
 
 void TableView::OnRole(const frame::Role& role) {
-  room_ = role.table_room;
+  room_ = role.table_room.value_or(0);
   for (; !uncounted_.empty() && uncounted_.front().first <= role.last_read; uncounted_.pop_front())
     uncounted_charge_ -= uncounted_.front().second;
 }

@@ -32,7 +32,6 @@ class TableView {
 
   void OnRole(const frame::Role& role);
   void OnCommit(RequestNumber number, ByteView changes);
-  bool is_offered() const { return room_.has_value(); }  // by the gateway, as is relaying
   bool HasRoomFor(ByteView changes) const;
 
   std::optional<uint64_t> version() const { return version_; }  // nothing unless the table is known to exist
@@ -64,7 +63,7 @@ class TableView {
   absl::flat_hash_map<mailbox::TableEntry::Name, RequestNumber>
       own_keys_;  // the latest of those for each key, into which it points
 
-  std::optional<uint64_t> room_;                            // as the last Role said
+  uint64_t room_ = 0;                                       // as the last Role said
   std::deque<std::pair<RequestNumber, size_t>> uncounted_;  // the charges of the commits since
   size_t uncounted_charge_ = 0;
 };

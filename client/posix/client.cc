@@ -91,6 +91,7 @@ class ThreadedClient : public Client {
     for (events.clear();;) {
       const bool decodes = left_to_caller_;
       if (decodes) Decode();
+      core_.WatchSilence(Now());
       core_.Receive(events, std::max<size_t>(limit, 1));
       ownership_ = core_.ownership();
       if (core_.has_table()) has_table_ = true;
@@ -139,6 +140,10 @@ class ThreadedClient : public Client {
   bool HasRoom(Association association) override {
     const std::lock_guard lock(mutex_);
     return core_.HasRoom(association);
+  }
+  size_t SendBufferOf(Association association) override {
+    const std::lock_guard lock(mutex_);
+    return core_.SendBufferOf(association);
   }
   void OpenReserve() override {
     const std::lock_guard lock(mutex_);
@@ -213,7 +218,10 @@ class ThreadedClient : public Client {
 
   Status ReadSpool(std::vector<Event>& events, Duration timeout, size_t limit) override {
     events.clear();
-    return Await(timeout, [&] { return core_.ReadSpool(events, std::max<size_t>(limit, 1)); });
+    return Await(timeout, [&] {
+      core_.WatchSilence(Now());
+      return core_.ReadSpool(events, std::max<size_t>(limit, 1));
+    });
   }
 
   Status ReleaseSpool(Duration timeout) override {

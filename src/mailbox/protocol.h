@@ -17,7 +17,7 @@ namespace hitless::mailbox::frame {
 inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
 inline constexpr uint16_t kVersion = 2;
 // Each end says which frames it can read. One that does not say reads as zero, and gets none that is marked as later.
-inline constexpr uint8_t kRevision = 2;
+inline constexpr uint8_t kRevision = 3;
 
 inline constexpr size_t kMaxHelloSize = kKiB;
 inline constexpr size_t kMaxSize = 11 * kMiB;
@@ -33,6 +33,7 @@ inline constexpr int kMaxSpoolRequests = 64;  // that are not answered yet
 
 inline constexpr Duration kPingInterval = 10ms;  // the shortest; a Role may ask for a longer one
 inline constexpr Duration kRoleInterval = 50ms;
+inline constexpr int kPingsMissedByAnOwner = 10;  // before a twin gets its mailbox
 
 // What a gateway vouches for: see vouchers.h.
 
@@ -225,8 +226,10 @@ struct ReleaseSpool {
   ReleasedNames names;
   Epoch epoch;                 // of the Role. In a later one the library may have been told that it has failed.
   uint32_t parts_to_come = 0;  // Many names go in parts, each after the answer to the one before. The last decides all.
+  // It was asked in a lineage that has ended, whose log may have it. So it is recorded whoever is the owner.
+  bool is_carried = false;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.instance, self.number, self.names, self.epoch, Appended(self.parts_to_come));
+    visit(self.instance, self.number, self.names, self.epoch, Appended(self.parts_to_come), Appended(self.is_carried));
   }
 };
 
@@ -250,6 +253,14 @@ struct AskCommits {
   Lineage lineage;
   ConnectionId after;
   static void Fields(auto& self, auto&& visit) { visit(self.reading, self.lineage, self.after); }
+};
+
+// From revision 3. Asks what the pair has kept of the application's ended lineages. Any instance may ask.
+struct AskKept {
+  static constexpr uint8_t kType = 19;
+  static constexpr uint8_t kRevision = 3;
+  uint32_t number = 0;  // the library's own count
+  static void Fields(auto& self, auto&& visit) { visit(self.number); }
 };
 
 // The library knows that the lineage of this Role has ended, so the node must not serve it.
@@ -303,9 +314,9 @@ struct SetAside {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.change); }
 };
 
-using FromLibrary =
-    std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool, ReadSpool, ReleaseSpool,
-                 LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield, RelayCommit, ReportCommits, AskCommits>;
+using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
+                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield,
+                                 RelayCommit, ReportCommits, AskCommits, AskKept>;
 
 // From the gateway.
 
@@ -350,6 +361,7 @@ struct Role {
   // spool has each unconsumed message.
   std::optional<Lineage> stepped_aside_from;
   DeliveryNumber doubted;  // Any instance may have had the deliveries up to here from a spool, even those already sent.
+  std::string spool_waits;  // If one does: for which machine, and what an operator can do.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -358,7 +370,7 @@ struct Role {
           Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
           Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window),
           Appended(self.table_room), Appended(self.is_watching), Appended(self.stepped_aside_from),
-          Appended(self.doubted));
+          Appended(self.doubted), Appended(self.spool_waits));
   }
 };
 
@@ -503,6 +515,14 @@ struct CommitsReported {
   static void Fields(auto& self, auto&& visit) { visit(self.reading, self.by, self.is_awaited, self.report); }
 };
 
+// Answers AskKept.
+struct Kept {
+  static constexpr uint8_t kType = 64;
+  uint32_t number = 0;
+  std::vector<KeptLineage> lineages;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.lineages); }
+};
+
 // Every successor will say the same.
 struct ReleaseOutcome {
   static constexpr uint8_t kType = 54;
@@ -620,6 +640,6 @@ struct SetAsideOutcome {
 using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
                                  Delivered<Down>, Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached,
                                  Deposed, Refusal, SpoolOpened, SpoolBlocks, ReleaseOutcome, SpoolGone, Verified,
-                                 Settled, Inspected, SetAsideOutcome, YieldAsked, TableEntries, CommitsReported>;
+                                 Settled, Inspected, SetAsideOutcome, YieldAsked, TableEntries, CommitsReported, Kept>;
 
 }  // namespace hitless::mailbox::frame

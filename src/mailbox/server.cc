@@ -31,6 +31,17 @@ bool HasForgotten(const Position& position, const frame::Attach& attach) {
          (position.generation == attach.generation && position.owner == attach.predecessor);
 }
 
+std::string DescribeWait(const std::vector<std::string>& machines) {
+  std::string text;
+  for (const std::string& machine : machines) {
+    text += fmt::format(
+        "{1}A spool waits for machine {0}, which may have a later copy. If that is lost for good, run `hitless spool "
+        "give-up {0}`.",
+        machine, text.empty() ? "" : " ");
+  }
+  return text;
+}
+
 void Detach(Connection& connection) {
   if (connection.attachment) connection.attachment->requests().Settle();
   connection.attachment.reset();
@@ -182,6 +193,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
             return Outcome();
           },
           [&](const frame::AskCommits& question) { return PassOnReport(connections_, connection, question, outbox_); },
+          [&](const frame::AskKept& question) { return Answer(connection, question); },
           [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
           [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
           [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
@@ -258,6 +270,12 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
 std::optional<Refusal> Server::Answer(const Connection& connection, const frame::Inspect& inspect) {
   if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) return Refusal{Fault::kOverrun, "it reads no answers"};
   outbox_.SendNow(connection.id, Encode(Inspect(*service_, connection.application, inspect)));
+  return std::nullopt;
+}
+
+std::optional<Refusal> Server::Answer(const Connection& connection, const frame::AskKept& question) {
+  if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) return Refusal{Fault::kOverrun, "it reads no answers"};
+  outbox_.SendNow(connection.id, Encode(frame::Kept{question.number, spools_.List(connection.application).kept}));
   return std::nullopt;
 }
 
@@ -433,6 +451,7 @@ void Server::ChangeTerm(Instant now) {
 
 void Server::Announce(const Connection& connection) {
   if (!connection.greeted) return;
+  const SpoolListing spools = service_ ? spools_.List(connection.application) : SpoolListing{};
   frame::Role role{.term = term_,
                    .serving = service_.has_value(),
                    .ping_interval = succession_.ping_interval(),
@@ -440,9 +459,10 @@ void Server::Announce(const Connection& connection) {
                    .pair = pair_,
                    .endpoints = endpoints_,
                    .revision = frame::kRevision,
-                   .spool = service_ ? spools_.List(connection.application).offer : std::nullopt,
+                   .spool = spools.offer,
                    .table_room = TableRoomOf(connection.application),
-                   .stepped_aside_from = stepped_aside_from_};
+                   .stepped_aside_from = stepped_aside_from_,
+                   .spool_waits = DescribeWait(spools.awaits)};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (connection.attachment) {

@@ -84,11 +84,22 @@ struct SpoolCount {
   static void Fields(auto& self, auto&& visit) { visit(self.messages, self.sends); }
 };
 
+// The pair has, or has had, an undamaged copy of an ended lineage that had offered an application its deliveries up to
+// `through`. So each of those is committed, or is in that lineage's spool.
+struct KeptLineage {
+  Lineage lineage;
+  DeliveryNumber through;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.through); }
+};
+
 // What a node has for one application.
 struct SpoolListing {
   std::optional<Lineage> offer;  // whose spools the owner can read from this node now
   bool waits = false;            // the machine has some spool, on offer or not
   bool has_other_voice = false;  // it serves, and its mate can tell the application of that without holding up traffic
+  std::vector<KeptLineage> kept;
+  std::vector<std::string> awaits;  // the absent machines for which a spool waits
 };
 
 }  // namespace hitless::mailbox

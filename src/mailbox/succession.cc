@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "mailbox/protocol.h"
+
 namespace hitless::mailbox {
 namespace {
 
-constexpr int kPingsMissedWhileAttached = 10;
 // After a takeover the owner may well have died with the primary, and every message waits for its twin.
 constexpr int kPingsMissedAfterTakeover = 3;
 constexpr Duration kTimeToAttach = 10ms;
@@ -27,7 +28,7 @@ void Succession::NoteDeparture(Departure departure) {
 }
 
 Instant Succession::GoneAt(const OwnerSigns& signs) const {
-  if (signs.attached) return signs.last_heard + kPingsMissedWhileAttached * ping_interval_;
+  if (signs.attached) return signs.last_heard + frame::kPingsMissedByAnOwner * ping_interval_;
   const auto departure = std::ranges::find(departures_, signs.owner, &Departure::instance);
   const bool has_departed = departure != departures_.end();
   if (!signs.connected) return has_departed ? departure->gone_at : term_began_ + kTimeToConnect;

@@ -142,8 +142,10 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
   const mailbox::Releases& releases = situation.store->releases();
   if (!asked.awaits) {
     const std::optional<bool> is_recorded = releases.Has(release.instance, release.number);
+    // To take back a release that holds would lose its messages. So one that may hold is recorded, whoever asks.
+    const bool may_hold = release.is_carried || !is_recorded.has_value();
     const bool is_due =
-        is_recorded != true && IsReader(situation.store->PositionOf(asked.application), release.instance);
+        is_recorded != true && (may_hold || IsReader(situation.store->PositionOf(asked.application), release.instance));
     // A repeat may be held up on a connection that the library has given up.
     const auto [failed_instance, failed_number] = last_failed_[asked.application];
     const bool has_failed = failed_instance == release.instance && release.number <= failed_number;
@@ -156,8 +158,7 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
       Record(situation, {0, asked.application, release.instance, release.number, release.names});
     }
     if (is_due && !records && !has_failed) last_failed_[asked.application] = {release.instance, release.number};
-    // To take back a release that holds would lose its messages, so a doubt counts as a yes.
-    asked.holds = records || is_recorded.value_or(true);
+    asked.holds = records || is_recorded == true;
     asked.awaits = releases.last();
   }
   if (releases.settled() < *asked.awaits && situation.log != nullptr) return false;

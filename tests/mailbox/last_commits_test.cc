@@ -79,8 +79,8 @@ class OwnerThatLivesOn : public LastCommits {
     first.silent = false;
     Run(100ms);
   }
-  void Keep() {
-    ASSERT_THAT(first.Receive(), ::testing::Contains("one"));
+  void Keep(const std::string& as) {
+    ASSERT_THAT(first.Receive(), ::testing::Contains(as));
     ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
   }
 
@@ -91,7 +91,7 @@ class OwnerThatLivesOn : public LastCommits {
 
 TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactForItsTwin) {
   Wake();
-  Keep();
+  Keep("one (seen?)");
   first.Drain();
   ComeBack(wal);
   EXPECT_THAT(second->Drain(), ElementsAre("spooled 'has one'"));
@@ -99,7 +99,7 @@ TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactForItsTwin) {
 }
 
 TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactThoughNoMachineHearsIt) {
-  Keep();
+  Keep("one");
   first.Disconnect(now, machines);
   ComeBack(wal);
   EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
@@ -153,7 +153,7 @@ TEST_F(LastCommits, SendOfAnEarlierGenerationComesBackAtTheLoss) {
   EXPECT_THAT(worker.Drain(), ::testing::Contains("unknown accepted"));
 }
 
-// journal/limits.md: with or without a twin that has the message too, the first instance hears the same.
+// No machine has kept the lineage. A pause that is long enough for a twin to take over flags the message.
 class PausedOwner : public LastCommits, public ::testing::WithParamInterface<bool> {};
 
 TEST_P(PausedOwner, KeepsWhatMayBeTheLastCopyAndIsToldThatNoGatewayHasItsCommit) {
@@ -170,7 +170,7 @@ TEST_P(PausedOwner, KeepsWhatMayBeTheLastCopyAndIsToldThatNoGatewayHasItsCommit)
   ColdStart();
   first.silent = false;
   Run(100ms);
-  EXPECT_THAT(first.Receive(), ElementsAre("up 1", "one"));
+  EXPECT_THAT(first.Receive(), ElementsAre("up 1", GetParam() ? "one (seen?)" : "one"));
   const client::Result commit = first.core.Commit({}, AsBytes("has one"));
   ASSERT_TRUE(commit);
   EXPECT_EQ(first.core.Acceptance(commit.ticket), Status::kStateLost);

@@ -85,7 +85,7 @@ TEST_F(Lineages, MessagesAndNoticesOutlastADepositionInTheNextLineage) {
   application->silent = false;
   Run();
   EXPECT_THAT(twin.Receive(), ElementsAre("resumed ''"));
-  EXPECT_THAT(application->Receive(), ElementsAre("waiting"));
+  EXPECT_THAT(application->Receive(), ElementsAre("waiting (seen?)"));
   EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?"));
 }
 

@@ -103,16 +103,5 @@ TEST_F(Relays, SendThatADepositionDropsComesBackOnce) {
   EXPECT_THAT(a().replica->Confirm(seconds), IsEmpty());
 }
 
-TEST_F(Relays, FirstSuchCommitThatMeetsAMateOfVersion1IsDroppedAndThenRefused) {
-  a().replica->has_old_follower = true;
-  ASSERT_TRUE(first.Commit(Put(seconds, "key", "value"), {{seconds.value, AsBytes("x")}}));
-  Run(20ms);
-  EXPECT_THAT(first.Receive(), Contains("deposed"));
-  EXPECT_EQ(first.Commit(Put(firsts, "key", "value")).mistake, client::Mistake::kGatewayTooOld);
-  EXPECT_EQ(first.Relay(seconds, "x"), Status::kNotOwner);
-  EXPECT_FALSE(a().replica->mailboxes.has_tables());
-  EXPECT_THAT(a().replica->Confirm(seconds), IsEmpty());
-}
-
 }  // namespace
 }  // namespace hitless::mailbox::testing

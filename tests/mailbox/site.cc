@@ -45,6 +45,7 @@ std::string Line(const client::Event& event) {
                            spooled.late ? " late" : "", spooled.damaged ? " damaged" : "");
       },
       [](const client::PathChanged& path) { return path.peer_address + (path.up ? " up" : " down"); },
+      [](const client::SpoolWaits& waits) { return "spool waits: " + waits.reason; },
       [](const client::Deposed&) { return std::string("deposed"); },
       [](const client::TableChanged& table) { return "table" + Listing(table.changes); },
       [](const client::Lost&) { return std::string("lost"); },

@@ -206,15 +206,14 @@ TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
   EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
 }
 
-TEST_F(Workers, CommitThatNamesAnothersAssociationIsRefusedWhole) {
-  a().replica->has_old_follower = true;  // Otherwise its sends are relayed: see relay_test.cc.
+TEST_F(Workers, ProgressOrPlainSendOnAnothersAssociationIsRefusedWhole) {
   Staff(2, 2);
   const AssociationId ours = FirstOf(workers.front()), theirs = FirstOf(workers.back());
   Application& worker = *workers.front().application;
-  EXPECT_EQ(worker.Commit({{ours, "ours"}, {theirs, "theirs"}}, ""), Status::kNotOwner);
   EXPECT_EQ(worker.Send(theirs, "theirs"), Status::kNotOwner);
   const client::Progress progress{theirs.value, 0, AsBytes("9")};
-  EXPECT_EQ(worker.core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kNotOwner);
+  const client::Outgoing send{ours.value, AsBytes("ours")};
+  EXPECT_EQ(worker.core.CommitProgress({&progress, 1}, {&send, 1}, std::nullopt).status, Status::kNotOwner);
   Work();
   for (const AssociationId id : ids) EXPECT_THAT(a().replica->Confirm(id), IsEmpty());
 }

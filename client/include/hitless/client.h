@@ -55,7 +55,6 @@ class Client {
   virtual Result Abort(Association association) = 0;
 
   // Asks the primary. After kTimedOut the question stays open, and the next call for that association has its answer.
-  // A gateway of version 1 never answers.
   virtual Status Inspect(Association association, Figures& figures, std::chrono::nanoseconds timeout) = 0;
 
   // These need a [[permit]] at the gateway. Listening and holds outlast takeovers and this instance, but not Lost.
@@ -84,7 +83,8 @@ class Client {
                            size_t limit = 1024) = 0;
   // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until earlier commits are
   // accepted and the pair has recorded that. After the spool's end it removes the spool, and the next one is announced.
-  // One that has timed out may yet take effect. The file of a damaged spool is left to the operator.
+  // One that has timed out is still under way, even over a Lost. Any other failure has had no effect. The file of a
+  // damaged spool is left to the operator.
   virtual Status ReleaseSpool(std::chrono::nanoseconds timeout = kForever) = 0;
 
   // For `hitless exec`. Has the pair keep messages for `hitless mailbox`, or withdraws them, ahead of any later commit.
@@ -103,6 +103,9 @@ class Client {
                                       std::span<const Outgoing> sends,
                                       std::optional<std::span<const uint8_t>> checkpoint,
                                       std::chrono::nanoseconds timeout, const Entries& changes) = 0;
+
+  // In bytes, of which each send takes 64 more than its size. Zero unless this instance has that association.
+  virtual size_t SendBufferOf(Association /*association*/) { return 0; }
 };
 
 const char* Describe(Status status);

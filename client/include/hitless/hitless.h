@@ -63,6 +63,7 @@ typedef enum {
   HITLESS_REACHABILITY = 13,
   HITLESS_WAL_RESUMED = 14,
   HITLESS_TABLE_CHANGED = 15,
+  HITLESS_SPOOL_WAITS = 16,
 } hitless_event_type;
 
 typedef enum {
@@ -198,7 +199,7 @@ typedef struct {
   size_t checkpoint_size;
   uint64_t ticket;                    /* ACCEPTED */
   const char* endpoint;               /* REFUSED */
-  const char* refusal;                /* REFUSED, REACHABILITY */
+  const char* refusal;                /* REFUSED, REACHABILITY, SPOOL_WAITS */
   hitless_close_reason reason;        /* DOWN */
   hitless_name name;                  /* MESSAGE; only the lineage for SPOOLED */
   uint64_t spooled_messages;          /* SPOOLED */

@@ -185,7 +185,7 @@ enum class Mistake {
   kNoContext,
   kNoSuchTicket,
   kBadEntry,       // its key or value is too large, or it is cut short
-  kGatewayTooOld,  // the table needs version 2 on both machines
+  kGatewayTooOld,  // no longer given
 };
 
 // A request that is not kOk has had no effect.
@@ -350,6 +350,13 @@ struct Spooled {
   bool damaged = false;  // some of it cannot be read
 };
 
+// What was left of a lost lineage cannot be read yet, because a machine that is away may have a later copy. Live
+// traffic goes on. Every instance is told, and again whenever the reason changes. Spooled follows once the wait is
+// over.
+struct SpoolWaits {
+  std::string reason;  // for the log: it names the machine, and the command that gives it up
+};
+
 // The requests from `first` to `ticket` are safe from the failure of any one machine. An earlier one that no Accepted
 // has named was open at a Lost or a Deposed, and its notices came before this event. After Lost the range may be empty.
 struct Accepted {
@@ -423,7 +430,7 @@ struct Figures {
 
 struct Event {
   std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
-               PathChanged, Reachability, WalResumed, TableChanged>
+               PathChanged, Reachability, WalResumed, TableChanged, SpoolWaits>
       what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
   uint64_t sequence = 0;    // grows from one event of an association to the next; zero in the notices that follow Lost

@@ -211,6 +211,13 @@ class WalResumed(Event):
 
 
 @dataclass
+class SpoolWaits(Event):
+    """A spool cannot be read until a machine returns, or is given up."""
+
+    reason: str
+
+
+@dataclass
 class Reachability(Event):
     reachable: bool
     reason: str
@@ -311,6 +318,7 @@ _CONVERTERS = {
     native.WRITABLE: lambda flat: Writable(flat.association),
     native.ANSWERED: lambda flat: Answered(flat.contexts[0], Answer(flat.answer)),
     native.REACHABILITY: lambda flat: Reachability(_has(flat, native.REACHABLE), flat.refusal.decode(errors="replace")),
+    native.SPOOL_WAITS: lambda flat: SpoolWaits(flat.refusal.decode(errors="replace")),
     native.WAL_RESUMED: lambda flat: WalResumed(flat.generation),
     native.REFUSED: lambda flat: Refused(flat.endpoint.decode(), flat.refusal.decode(errors="replace")),
 }

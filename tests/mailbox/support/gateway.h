@@ -60,6 +60,8 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   uint64_t wal_room = 0;
   uint64_t most_fetched_in_memory = 0;
   spool::Custody custody;
+  std::vector<KeptLineage> kept;              // as it tells every application
+  std::vector<std::string> awaited_machines;  // likewise
   // The other machine, while the two can reach each other.
   Gateway* mate = nullptr;
   bool cut_off = false;  // from its mate and the arbiter

@@ -1,0 +1,220 @@
+// What the library believes after a silence, and after a release that no gateway has answered.
+#include "spools.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using ::testing::Not;
+
+// "one" waits in the owner's library.
+class SilentOwner : public Spools {
+ protected:
+  SilentOwner() {
+    application->Drain();
+    a().replica->Arrive(id, "one");
+    Run();
+  }
+  // The application's thread runs before the library has read anything.
+  Lines Wake() {
+    owner.silent = false;
+    owner.core.WatchSilence(now);
+    return owner.Drain();
+  }
+  void PauseOverTheLineagesEnd() {
+    owner.silent = true;
+    ColdStart();
+    Run(1s);
+  }
+  DeliveryNumber offered() { return a().replica->mailboxes.PositionOf("app").offered; }
+
+  Application& owner = *application;
+};
+
+TEST_F(SilentOwner, GetsItsMessagesUnflaggedOnceThePrimaryHasConfirmedIt) {
+  owner.silent = true;
+  Run(1s);
+  a().gate_shut = true;
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run(200ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty()) << "a Role is no confirmation, since a deposed primary sends those too";
+  a().gate_shut = false;
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre("one"));
+}
+
+TEST_F(SilentOwner, IsNotHeldUpByAPauseThatNoTwinCouldUse) {
+  owner.silent = true;
+  Run(40ms);
+  EXPECT_THAT(Wake(), ElementsAre("one"));
+}
+
+TEST_F(SilentOwner, NeverGetsWhatItsTwinHasCommitted) {
+  owner.silent = true;
+  Application& twin = StartOwner({.auto_commit = false});
+  ASSERT_THAT(twin.Drain(), ElementsAre("one (seen?)"));
+  ASSERT_EQ(twin.Commit({}, "has one"), Status::kOk);
+  Run();
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre("deposed"));
+}
+
+TEST_F(SilentOwner, DoesNotBelieveAConfirmationThatHasWaitedInItsSocket) {
+  owner.silent = true;
+  Run(1s);
+  Wake();
+  Run(2ms);  // It has asked, and the primary has answered.
+  owner.silent = true;
+  Run(1s);
+  a().gate_shut = true;
+  Wake();
+  Run(200ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+}
+
+TEST_F(SilentOwner, WaitsForTheSuccessorOfASilentPrimary) {
+  machines[0].silent = true;
+  Run(200ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+  TakeOver();
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre("one"));
+}
+
+TEST_F(SilentOwner, LeavesToTheSpoolWhatThePairHasKept) {
+  b().kept = {{kFirst, offered()}};
+  PauseOverTheLineagesEnd();
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "unknown accepted", "down 1 inbound?", "resumed ''"));
+}
+
+TEST_F(SilentOwner, GetsFlaggedWhatMayBeTheLastCopy) {
+  b().kept = {{kFirst, DeliveryNumber{offered().value - 1}}};
+  PauseOverTheLineagesEnd();
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run();
+  EXPECT_THAT(owner.Receive(), ElementsAre("one (seen?)"));
+}
+
+TEST_F(SilentOwner, DoubtsWhatWaitsAheadOfALostToo) {
+  ColdStart();
+  Run();
+  owner.silent = true;
+  Run(2s);
+  b().kept = {{kFirst, offered()}};
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run();
+  const Lines events = owner.Drain();
+  ASSERT_THAT(events, Not(IsEmpty()));
+  EXPECT_EQ(events.front(), "lost");
+}
+
+TEST_F(SilentOwner, LeavesToTheSpoolWhatItHasHungOver) {
+  b().kept = {{kFirst, offered()}};
+  const Bytes wal = a().replica->log;
+  ColdStart();
+  SpoolOnPrimary(wal, /*exact=*/false);
+  Run(11s);
+  EXPECT_THAT(owner.Receive(1), ElementsAre("lost"));
+}
+
+TEST_F(Spools, ApplicationIsToldOnceForWhatASpoolWaits) {
+  Lose();
+  for (const std::string machine : {"a", "spare", "", "spare"}) {
+    b().awaited_machines = machine.empty() ? Lines() : Lines{machine};
+    Run(200ms);
+    if (machine.empty()) continue;
+    EXPECT_THAT(application->Drain(), ElementsAre(::testing::HasSubstr("`hitless spool give-up " + machine + "`")));
+    Run(200ms);
+    EXPECT_THAT(application->Drain(), IsEmpty());
+  }
+}
+
+// The owner has read "one" of a spool, and `b` is alone.
+class UnansweredRelease : public Spools {
+ protected:
+  static constexpr Lineage kThird{.cluster_id = 1, .first_epoch = {9}};
+
+  UnansweredRelease() : wal(Strand({"one", "two"})) {
+    Lose();
+    SpoolOnPrimary(wal, /*exact=*/false);
+    application->Receive();
+    EXPECT_THAT(Read(2), ElementsAre("up 1", "one"));
+  }
+  void AskInVain() {
+    machines[1].silent = true;
+    ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+    Run();
+  }
+  void BeginThird() {
+    const sim::SpoolFolder folder = b().folder;
+    Reboot(1);
+    b().folder = folder;
+    b().former = kSecond;
+    b().Serve(now, kThird, kThird.first_epoch);
+  }
+  Lines ReadAsSuccessor() {
+    while (!applications.empty()) Kill(applications.back());
+    application = &StartOwner({.auto_commit = false});
+    Run(600ms);
+    application->Receive();
+    return Read();
+  }
+
+  Bytes wal;
+};
+
+TEST_F(UnansweredRelease, SucceedsOnlyOnceTheNextLineageHasRecordedIt) {
+  AskInVain();
+  BeginThird();
+  b().gate_shut = true;
+  Run(600ms);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kTimedOut);
+  b().gate_shut = false;
+  Run(600ms);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "two", "unknown accepted"));
+}
+
+// The ended lineage's log may have it, so to say that it has failed could lose its messages.
+TEST_F(UnansweredRelease, IsRecordedThoughATwinOwnsTheNextLineage) {
+  AskInVain();
+  application->silent = true;
+  BeginThird();
+  StartOwner();
+  application->silent = false;
+  Run(600ms);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "two", "unknown accepted"));
+}
+
+// That commit may have held all that came of the messages.
+TEST_F(UnansweredRelease, FailsWithoutEffectBehindACommitThatWasNeverAccepted) {
+  machines[1].silent = true;
+  ASSERT_EQ(application->Commit({}, "has one"), Status::kOk);
+  AskInVain();
+  BeginThird();
+  Run(600ms);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
+  application->Drain();
+  Run(600ms);
+  application->Drain();
+  EXPECT_EQ(application->core.ReleaseSpool(), Status::kNoSpool) << "a caller that tries again must not be told yes";
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+}
+
+TEST_F(UnansweredRelease, ReaderThatWasPausedReadsOnOnlyOnceItIsConfirmed) {
+  application->silent = true;
+  Run(1s);
+  application->silent = false;
+  application->core.WatchSilence(now);
+  std::vector<client::Event> events;
+  EXPECT_EQ(application->core.ReadSpool(events, 1), Status::kTimedOut);
+  Run();
+  EXPECT_TRUE(application->core.spool_readable());
+  EXPECT_THAT(Read(), ElementsAre("two"));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -47,7 +47,7 @@ def _heading(options):
     if options.soak:
         name, description = "soak", "Faults drawn at random."
     elif options.upgrade_from:
-        name, description = "upgrade", "A rolling upgrade from another build, and back."
+        name, description = "upgrade", "Half a rolling upgrade, the way back, and a whole upgrade."
     elif options.file:
         lines = itertools.takewhile(lambda line: line.startswith("#"), Path(options.file).read_text().splitlines())
         name, description = Path(options.file).stem, " ".join(line.lstrip("# ") for line in lines)

@@ -71,7 +71,7 @@ def _add_subject(group):
 def _add_modes(group):
     mode = group.add_mutually_exclusive_group().add_argument
     mode("--soak", type=_checked(float, schema.positive), metavar="MINUTES", help="draws faults at random")
-    mode("--upgrade-from", type=Path, metavar="DIR", help="rolls from the build in DIR to this one, and back")
+    mode("--upgrade-from", type=Path, metavar="DIR", help="rolls from the build in DIR to this one")
     mode("--fleet", type=_checked(int, schema.integer(2, 900)), metavar="PAIRS", help="many pairs on one etcd")
     mode("--hold", action="store_true", help="leaves a pair with an echo running, to try by hand")
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/codec.h"
+#include "base/format_level.h"
 #include "mailbox/delivery.h"
 #include "mailbox/selection.h"
 #include "mailbox/share.h"
@@ -225,6 +226,8 @@ class Recorder {
   virtual ~Recorder() = default;
   virtual void Record(const Fact& fact) = 0;
   virtual size_t unreplicated_commits() const { return 0; }
+  // No fact of a later level may be recorded.
+  virtual FormatLevel format() const { return kLatestFormat; }
   // Whether every follower can read the facts that version 1 lacks.
   virtual bool takes_new_facts() const { return true; }
   virtual uint64_t index() const { return 0; }  // in the log, of the latest fact

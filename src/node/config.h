@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/format_level.h"
 #include "pair/config.h"
 #include "pair/fitness.h"
 #include "sctp/types/config.h"
@@ -21,7 +22,8 @@ struct Config {
   // Forks them in every turn. Off because under a light load that costs time and gains none. Turn it on to test their
   // threads without a heavy load. See journal/shards.md.
   bool always_forks = false;
-  std::string pair_name;  // by which an application tells this pair from another
+  FormatLevel format = kLatestFormat;  // that this node knows; tests lower it, to stand for an earlier release
+  std::string pair_name;               // by which an application tells this pair from another
 };
 
 }  // namespace hitless::node

@@ -21,15 +21,15 @@ struct Context {
   // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
   // answer to a probe that left after the pause.
   bool ReadsWhatWaited() const { return watch.has_just_woken() && peers.proven_at < watch.pause_ended_at(); }
-  // Whether the mate that we last heard can read the facts and link messages that version 1 lacks.
-  bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
+  // Whether a mate has been heard that is recent enough to pair with.
+  bool MateIsCurrent() const { return mate.format() >= kOldestFormat; }
   size_t disk_size() const { return std::max(config.disk_size, wal_room); }  // It may have been enlarged.
 
   Config config;
   Environment& environment;
   Counters counters;
   pair::Watch watch;
-  pair::Mate mate{config.pair, watch, environment.Next()};
+  pair::Mate mate{config.pair, watch, environment.Next(), config.format};
   pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
   pair::Verdict verdict;  // as of the last turn

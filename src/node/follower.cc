@@ -113,6 +113,7 @@ void Follower::AdvanceSnapshot() {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings() || restated_ >= feed_.snapshot_allowance()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads() || StepOrphans()) continue;
+    if (log_.format() > kOldestFormat) Restate(FormatRaised{log_.format()});
     Restate(SnapshotEnded{{},
                           log_.replica().associations.orphans().Newest(),
                           log_.replica().mailboxes.releases().Image(),

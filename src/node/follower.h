@@ -81,6 +81,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void Record(const mailbox::Fact& fact) override;
   // Only a mate has holdings, and only a mate can be of another version.
   bool takes_new_facts() const override { return !holdings_ || log_.takes_new_facts(); }
+  FormatLevel format() const override { return log_.format(); }
   std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t entry) override;
   void Restate(const auto& fact);
   void AdvanceUrgent();

@@ -11,6 +11,10 @@ void Log::Record(const sctp::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
 
 void Log::Record(const mailbox::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
 
+void Log::RaiseFormat(FormatLevel level) {
+  if (level > format()) HITLESS_ASSERT(Take(FormatRaised{level}));
+}
+
 void Log::RecordEncoded(const SharedBytes& facts) {
   if (facts.empty()) return;
   RecordNoOp();
@@ -41,6 +45,8 @@ bool Log::TakeEach(ByteView facts) {
     if (!raw) return false;
     if (const auto fact = DecodeRecord<sctp::Fact>(*raw)) {
       if (!Take(*fact)) return false;
+    } else if (const auto raised = DecodeRecordAs<FormatRaised>(*raw)) {
+      if (!Take(*raised)) return false;
     } else if (const auto other = DecodeRecord<mailbox::Fact>(*raw); !other || !Take(*other)) {
       return false;
     }
@@ -62,6 +68,13 @@ bool Log::Take(const mailbox::Fact& fact) {
   if (!replica_.mailboxes.Apply(fact)) return false;
   if (!followers_.empty()) AppendRecord(encoded_, fact);
   if (std::holds_alternative<mailbox::Committed>(fact)) unreplicated_commits_.push_back(latest_);
+  return true;
+}
+
+bool Log::Take(const FormatRaised& fact) {
+  RecordNoOp();
+  if (!replica_.Apply(fact)) return false;
+  if (!followers_.empty()) AppendRecord(encoded_, fact);
   return true;
 }
 

@@ -21,6 +21,9 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   bool RecordIfItFits(const sctp::Fact& fact) override { return Take(fact); }
   // Facts that have been applied already. None may be a commit, or need anything that a snapshot has yet to restate.
   void RecordEncoded(const SharedBytes& facts);
+  FormatLevel format() const override { return replica_.format; }
+  // It does nothing if that level is in force already.
+  void RaiseFormat(FormatLevel level);
   bool takes_new_facts() const override { return takes_new_facts_; }
   void AllowNewFacts(bool allowed) { takes_new_facts_ = allowed; }
   uint64_t index() const override { return latest_.value; }
@@ -62,6 +65,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   bool TakeEach(ByteView facts);
   bool Take(const sctp::Fact& fact);
   bool Take(const mailbox::Fact& fact);
+  bool Take(const FormatRaised& fact);
 
   Replica& replica_;
   std::vector<Follower*> followers_;

@@ -247,9 +247,11 @@ Instant Node::Turn(Instant now) {
   if (primary()) {
     const bool has_mate = context_.mate.alive() || primary()->has_mate();
     FollowMatesVersion();
+    RaiseFormatOnceUpgraded();
     primary()->log().SetLacksWal(has_mate && context_.config.pair.wal_always && !wal());
     if (!stopping()) peer_counting_.Step(context_.watch.now(), primary()->log(), primary()->has_mate());
   }
+  context_.mate.SetNeededFormat(primary() ? replica_->format : kOldestFormat);
   spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, receive_memory_, stopping()});
   CheckAccounts();
   ShareReceiveMemory();
@@ -307,6 +309,16 @@ bool Node::StepMembership() {
 void Node::FollowMatesVersion() {
   const bool has_mate = context_.mate.alive() || primary()->has_mate();
   primary()->log().AllowNewFacts(!has_mate || context_.MateIsCurrent());
+}
+
+// An upgrade is complete when the standby is in sync, and both machines are in service. A primary that is alone keeps
+// the level, since its mate may come back with the earlier version.
+void Node::RaiseFormatOnceUpgraded() {
+  if (in_maintenance_ || stopping()) return;
+  if (context_.config.pair.single) return primary()->log().RaiseFormat(context_.config.format);
+  const pair::Mate& mate = context_.mate;
+  if (mate.IsAliveAs(context_.membership.standby_waited_for()) && !mate.node_status().in_maintenance)
+    primary()->log().RaiseFormat(std::min(context_.config.format, mate.format()));
 }
 
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.

@@ -86,6 +86,11 @@ void Node::BecomePrimary(Role former) {
   context_.link.CloseAllBut(legacy.session);
   work_ = std::make_unique<Primary>(context_, *local_, std::move(legacy));
   if (resuming) kept_.ReplaceWith(*replica_);
+  if (former == Role::kJoining && !resuming) {
+    // A new lineage has the level of the last one, unless the mate has gone back to an earlier version since.
+    const pair::Mate& mate = context_.mate;
+    primary()->log().RaiseFormat(mate.alive() ? std::min(former_format_, mate.format()) : former_format_);
+  }
   FollowMatesVersion();
   mailbox::Service service = primary()->service();
   if (!context_.config.pair.single) {
@@ -105,6 +110,7 @@ void Node::BecomeStandby() {
 }
 
 std::unique_ptr<Replica> Node::ReplaceCopy(std::unique_ptr<Replica> next) {
+  if (replica_->whole) former_format_ = replica_->format;
   local_ = std::make_unique<LocalLog>(context_, *next);
   return std::exchange(replica_, std::move(next));
 }

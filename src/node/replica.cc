@@ -31,6 +31,12 @@ size_t Replica::standing_bytes() const {
   return bytes;
 }
 
+bool Replica::Apply(const FormatRaised& fact) {
+  if (fact.format > kLatestFormat) return false;
+  format = std::max(format, fact.format);
+  return true;
+}
+
 bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
   for (size_t count = 0; !facts.empty(); ++count) {
     if (count % sctp::kLookAhead == 0) ExpectNext(facts);
@@ -49,6 +55,9 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       if (!associations.Apply(ended->counters)) return false;
       whole = true;
       deletions = {};
+    } else if (raw->type == FormatRaised::kType) {
+      const auto raised = DecodeRecordAs<FormatRaised>(*raw);
+      if (!raised || !Apply(*raised)) return false;
     } else if (raw->type == ReleasesRestated::kType) {
       auto restated = DecodeRecordAs<ReleasesRestated>(*raw);
       if (!restated) return false;

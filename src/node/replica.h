@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/format_level.h"
 #include "mailbox/store.h"
 #include "sctp/state/store.h"
 #include "spool/deletions.h"
@@ -19,6 +20,14 @@ struct SnapshotEnded {
     visit(Appended(self.resumptions), Appended(self.orphans), Appended(self.releases), Appended(self.named_counters),
           Appended(self.counters), Appended(self.releases.pieces));
   }
+};
+
+// From here on the log may have facts of this level, and no machine that knows less can follow it. A snapshot
+// restates it just before its end.
+struct FormatRaised {
+  static constexpr uint8_t kType = 131;
+  FormatLevel format = kOldestFormat;
+  static void Fields(auto& self, auto&& visit) { visit(self.format); }
 };
 
 // Only in a WAL, ahead of its first snapshot. A WAL that never gets to the end of that still passes the releases on.
@@ -47,6 +56,7 @@ struct Replica {
   // Applies a batch. False means that a fact was malformed or did not fit, and the replica can no longer be trusted.
   // Payloads that the facts name, and do not carry, are moved out of `earlier`.
   [[nodiscard]] bool Apply(ByteView facts, EarlierCopies earlier = {});
+  [[nodiscard]] bool Apply(const FormatRaised& fact);
   // Asks the cache for what the first sctp::kLookAhead of them will touch.
   void ExpectNext(ByteView facts) const;
   // What a snapshot restates beside the messages, the sends and their associations, and no reader can work off.
@@ -54,6 +64,7 @@ struct Replica {
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};
+  FormatLevel format = kOldestFormat;    // in force
   bool whole = false;                    // it has had the end of a snapshot
   bool is_salvaged = false;              // It is what a WAL had behind a flaw, and that WAL has lost something.
   std::optional<uint64_t> loss_ends_at;  // as in spool::Head

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "base/format_level.h"
 #include "base/time.h"
 #include "pair/config.h"
 #include "pair/fitness.h"
@@ -28,9 +29,6 @@ constexpr const char* ToString(Role role) {
   const auto index = static_cast<size_t>(role);
   return index < kRoleNames.size() ? kRoleNames[index] : "unknown";
 }
-
-// What a node can read of its mate's facts and link messages. Version 1 does not send this field, so it reads as zero.
-inline constexpr uint8_t kProtocol = 2;
 
 // What a node has of ended lineages: see node::Spooler.
 struct SpoolsHeld {
@@ -84,7 +82,7 @@ struct NodeStatus {
   bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
   uint64_t other_store = 0;     // see ArbiterMove
   SpoolsHeld spools;
-  uint8_t protocol = 0;            // see kProtocol
+  FormatLevel format{};            // the latest that the sender knows; read it with Mate::format
   Findings findings;               // from a follower, of the checks that a machine makes alone
   std::optional<Verdict> verdict;  // from a primary
   std::optional<Vote> vote;        // from a joining node; it holds for `reading`
@@ -107,7 +105,7 @@ struct NodeStatus {
     append(Unused<44>(), self.failsafe_through, self.stopping, self.settings, self.doubts_standby, fitness.lacks_disk,
            Unused<3>(), self.has_whole_wal, fitness.digests.limits, self.other_store, Unused<5>(),
            fitness.awaits_confirmations, fitness.diverts, fitness.digests.udp_port, fitness.digests.adopts,
-           fitness.unknown_addresses, Unused<2>(), self.protocol, self.spools, self.findings, self.verdict, self.vote,
+           fitness.unknown_addresses, Unused<2>(), self.format, self.spools, self.findings, self.verdict, self.vote,
            self.samples, self.processor, self.overdrawn, self.asks_for_loan, self.grants_loan, self.latest_epoch,
            fitness.applications.roster, fitness.applications.listed, self.exposed_associations, fitness.digests.others);
     // Version 2.0.1 ends here.

@@ -27,8 +27,8 @@ Duration TimeoutOf(const NodeStatus& said) {
 
 }  // namespace
 
-Mate::Mate(const Config& config, const Watch& watch, uint64_t process)
-    : config_(config), watch_(watch), adaptive_timeout_(config) {
+Mate::Mate(const Config& config, const Watch& watch, uint64_t process, FormatLevel own_format)
+    : config_(config), watch_(watch), own_format_(own_format), adaptive_timeout_(config) {
   ours_.sent = {process, kLongAgo};
 }
 
@@ -72,6 +72,13 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   Echo(heartbeat.sent);
   if (answers_us) Believe(heartbeat);
   return true;
+}
+
+// Version 2.0.0 states the same level as 2.0.1, but its heartbeat ends before the last field of that level.
+FormatLevel Mate::format() const {
+  const FormatLevel stated = node_status().format;
+  const bool is_short = stated == FormatLevel::k2_0_1 && !node_status().fitness.digests.others;
+  return is_short ? FormatLevel::kUnknown : stated;
 }
 
 void Mate::NoteOwnPause() {
@@ -153,7 +160,7 @@ std::optional<ByteView> Mate::PollHeartbeat(NodeStatus node_status) {
   adaptive_timeout_.OnSilence(watch_.now(), silence(), just_woke ? 0s : std::min(silence(), since_repeat));
   node_status.extra_timeout = extra_timeout();
   node_status.settings = Settings::Of(config_);
-  node_status.protocol = kProtocol;
+  node_status.format = own_format_;
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && node_status == ours_.node_status)
     return std::nullopt;
   ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, to_echo_, node_status};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/format_level.h"
 #include "pair/adaptive_timeout.h"
 #include "pair/arbiter.h"
 #include "pair/config.h"
@@ -18,7 +19,7 @@ namespace hitless::pair {
 // Config::max_timeout: by then the loop is hung. It renews no lease.
 class Mate {
  public:
-  Mate(const Config& config, const Watch& watch, uint64_t process);
+  Mate(const Config& config, const Watch& watch, uint64_t process, FormatLevel own_format = kLatestFormat);
 
   // Returns false if it is malformed, or not from the other side. One from a machine that no longer holds that side, by
   // `arbiter`'s record or by its own, is ignored.
@@ -43,11 +44,15 @@ class Mate {
   // For how long it has been saying that it hears us on no network.
   Duration deaf_for() const { return deaf_since_ ? watch_.AwakeSince(*deaf_since_) : 0s; }
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
-  // It is heard, and is older than d15bcc54. Neither node follows the other, and neither gives the other up.
-  bool is_too_old() const { return alive() && !node_status().settings.known(); }
+  // The latest level that it knows, as it last said.
+  FormatLevel format() const;
+  // A primary needs its mate to know the level that is in force in its log.
+  void SetNeededFormat(FormatLevel level) { needed_format_ = level; }
+  // It is heard, and knows less. Neither node follows the other, and neither gives the other up.
+  bool is_too_old() const { return alive() && format() < needed_format_; }
   static constexpr char kTooOld[] =
-      "one machine runs a version that is too old to pair with this one: upgrade both to 1.0.0 at commit d15bcc54 "
-      "first, and then to this version";
+      "one machine's version is too old for the other: 3.0.0 pairs with nothing before 2.0.1, and with 2.0.1 only "
+      "until both machines have run 3.0.0";
   // Its host has said so. Otherwise a mate that is not alive is only suspected.
   bool has_died() const { return has_died_; }
   // And it revealed nothing that this standby lacks.
@@ -110,6 +115,8 @@ class Mate {
 
   const Config& config_;
   const Watch& watch_;
+  const FormatLevel own_format_;
+  FormatLevel needed_format_ = kOldestFormat;
 
   Heartbeat latest_{};
   Stamp to_echo_{};  // the latest's, or that of a process which has yet to show that it is no recording

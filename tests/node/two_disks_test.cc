@@ -441,10 +441,10 @@ TEST_P(UnequalDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
   EXPECT_EQ(MessagesResumed(), tsn);
 }
 
-// Its heartbeats tell no settings.
-class MateThatIsTooOld : public WalOnDisk, public testing::WithParamInterface<Side> {};
+// Its side, and the level that it states: versions 1.0.0 and 2.0.0 state 0 and 2, and neither sends the last digest.
+class MateThatIsTooOld : public WalOnDisk, public testing::WithParamInterface<std::tuple<Side, uint8_t>> {};
 
-INSTANTIATE_TEST_SUITE_P(On, MateThatIsTooOld, testing::ValuesIn(kSides));
+INSTANTIATE_TEST_SUITE_P(On, MateThatIsTooOld, testing::Combine(testing::ValuesIn(kSides), testing::Values(0, 2)));
 
 TEST_P(MateThatIsTooOld, IsRefusedWithTheWayToUpgradeAndTheTrafficGoesOn) {
   pair.wal_always = true;
@@ -454,7 +454,10 @@ TEST_P(MateThatIsTooOld, IsRefusedWithTheWayToUpgradeAndTheTrafficGoesOn) {
   pair.on_heartbeat = [](Bytes& bytes) {
     ByteView rest = bytes;
     pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
-    if (heartbeat.node_status.member.side == GetParam()) heartbeat.node_status.settings = {};
+    if (heartbeat.node_status.member.side == std::get<Side>(GetParam())) {
+      heartbeat.node_status.format = FormatLevel{std::get<uint8_t>(GetParam())};
+      heartbeat.node_status.fitness.digests.others.reset();
+    }
     bytes.clear();
     AppendRecord(bytes, heartbeat);
   };
@@ -464,7 +467,8 @@ TEST_P(MateThatIsTooOld, IsRefusedWithTheWayToUpgradeAndTheTrafficGoesOn) {
   EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kFirstStart);
   EXPECT_EQ(pair.node(Side::kB).status().associations, 0u);
   EXPECT_TRUE(IsSackedWithin(100ms));
-  EXPECT_NE(pair.node(Other(GetParam())).status().why_unprotected.find("d15bcc54"), std::string::npos);
+  const std::string why = pair.node(Other(std::get<Side>(GetParam()))).status().why_unprotected;
+  EXPECT_NE(why.find("nothing before 2.0.1"), std::string::npos);
 }
 
 class OptionalDisks : public TwoDisks {

@@ -16,6 +16,7 @@ struct Options {
   Defect defect = Defect::kNone;
   bool trace = false;
   bool shards = false;
+  bool mid_upgrade = false;
   const KnownStall* stall = nullptr;  // If set, it takes the place of a class.
   KnownStall::Variant variant = KnownStall::Variant::kBug;
 };

@@ -1,0 +1,9 @@
+# Tests that changed with the format level, and with the end of pairing before 2.0.1
+
+| test | what it demanded | what it demands now, and why that is as strict |
+| --- | --- | --- |
+| `node/version_one_test.cc`, all five cases | A pair with a mate of 1.0.0 keeps its commit rule. One case was a known bug. | Deleted. Such a mate is refused, which `MateThatIsTooOld` demands. |
+| `node/two_disks_test.cc`, `MateThatIsTooOld` | A mate before d15bcc54 is refused, with that name in the reason. | The same of 1.0.0 and of 2.0.0, in either role, with 2.0.1 in the reason. |
+| `node/table_test.cc`, three cases with `b_is_old` | No table is begun beside 1.0.0, and a table keeps 1.0.0 out. | Deleted. 1.0.0 is kept out with or without a table. |
+| `hitless-drill --upgrade-from` | A whole upgrade under load, and then a whole way back. | Half an upgrade in which the new build leads, the way back, and a whole upgrade. Each build still follows the other and leads it. The way back after a whole upgrade is no longer promised, and `Upgrade.KeepsTheEarlierVersionOutOnceItIsComplete` demands the refusal. |
+| The nine `sim.known_bug_*` tests that pin a seed | The seed shows its bug. | The same seed shows the same bug, with `--mid-upgrade`. The fact that raises the level would otherwise redraw it. |

@@ -1,5 +1,7 @@
 # The pair said plain "protected" though it knew better
 
+*`protected` and the exit status now [follow the verdict](verdict-in-every-form.md).*
+
 **Found by** the outside test of the cluster under load, and a review of the documented limits.
 
 **How it showed.** Without adoption, one power cut stalled peers with RFC 9260's timers for 15 s. `hitless status` had listed them as exposed, but `/status`, `/health`, `doctor` and the standby said only "protected". So they did while a way could not be tested.

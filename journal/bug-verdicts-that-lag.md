@@ -1,5 +1,7 @@
 # A sound pair said "unprotected", and two verdicts came late
 
+*The half-open association [has been mended](verdict-in-every-form.md#a-half-open-association).*
+
 Found by the simulator's class `verdicts`, and by the restored tests of 1.0.0. Status: mended, but for two seeds.
 
 ## The first test of a peer that takes one address

@@ -13,7 +13,7 @@ groups:
           summary: "No machine of {{ $labels.pair }} is serving."
 
       - alert: HitlessUnprotected
-        expr: max by (pair) (hitless_protected == 0 and on (pair, node) hitless_role{role="primary"} == 1)
+        expr: max by (pair) (hitless_unprotected == 1 and on (pair, node) hitless_role{role="primary"} == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -82,14 +82,14 @@ groups:
           summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write a spool, or has one that is damaged."
 
       - alert: HitlessUnfenced
-        expr: hitless_fenced == 0 and on (pair, node) hitless_protected
+        expr: hitless_fenced == 0 and on (pair, node) hitless_redundant
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} runs without the kernel's fence."
 
       - alert: HitlessExposedAssociations
-        expr: max by (pair) (hitless_exposed_associations and on (pair, node) hitless_protected) > 0
+        expr: max by (pair) (hitless_exposed_associations and on (pair, node) hitless_redundant) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -245,7 +245,7 @@ groups:
 
       # Without its standby a pair has half its paths to every peer, and HitlessUnprotected says that once.
       - alert: HitlessPeerOnLastPath
-        expr: max by (pair, peer) (hitless_peer_associations_on_last_path > 0 unless on (pair, node) hitless_protected == 0)
+        expr: max by (pair, peer) (hitless_peer_associations_on_last_path > 0 unless on (pair, node) hitless_redundant == 0)
         for: 1m
         labels: {severity: warning}
         annotations:

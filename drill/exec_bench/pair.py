@@ -130,7 +130,8 @@ class Pair:
 
     def is_protected(self) -> bool:
         command = ["nsenter", "--net=/run/netns/a", str(self.hitless), "status", "--config", f"{self.folder}/a.toml"]
-        return subprocess.run(command, capture_output=True).returncode in (0, 4)  # 4: no application yet
+        status = json.loads(subprocess.run([*command, "--json"], capture_output=True).stdout)
+        return bool(status.get("redundant", status.get("protected")))  # Version 2.0.1 has only the second.
 
     def export(self, *options: str) -> Iterator[bytes]:
         command = [str(self.hitless), "mailbox", "export", "-a", "app", "--config", str(self.folder / "a.toml")]

@@ -9,10 +9,11 @@ namespace hitless::cli {
 
 enum class Exit {
   kDone = 0,
-  kFailed = 1,       // or refused
-  kBadUsage = 2,     // in the command line or the configuration
-  kUnprotected = 3,  // the two `status` commands: all answer, but some pair would not survive a failure
-  kUnserved = 4,     // likewise: messages wait for an application that is stalled, or for `status` not attached
+  kFailed = 1,           // or refused
+  kBadUsage = 2,         // in the command line or the configuration
+  kUnprotected = 3,      // the two `status` commands: all answer, but some pair would not survive a failure
+  kUnserved = 4,         // likewise: messages wait for an application that is stalled, or for `status` not attached
+  kPartlyProtected = 5,  // likewise: nothing worse holds, but some pair has a caveat
 };
 
 enum class Format { kText, kJson };
@@ -26,6 +27,8 @@ Outcome Clean(const host::Config& config, Format format);
 Outcome Bird(const host::Config& config);
 Outcome GuardBird(const host::Config& config);
 Outcome Status(const host::Config& config, bool watch, Format format);
+// Until the pair is redundant. `file` is as it was read, whichever side this machine holds.
+Outcome Wait(const host::Config& file, std::optional<double> timeout_s, Format format);
 Outcome Switchover(const host::Config& config, const std::string& to, bool force, Format format);
 Outcome Drain(const host::Config& config, bool force, Format format);
 // No reason ends it.

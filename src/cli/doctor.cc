@@ -256,10 +256,9 @@ class Examination {
       Note("link", Verdict::kWarning, Text(link.at("warning")));
     }
     const std::string caveats = pair_.nodes.front().Caveats(pair_.FailoverMethods().value_or(Json()));
-    if (status.at("protected") && !caveats.empty())
-      return Note("pair", Verdict::kWarning, "protected only in part: " + caveats);
-    Expect("pair", status.at("protected"), "protected", Verdict::kFailed,
-           "unprotected: " + Text(status.at("why_unprotected")));
+    if (status.at("verdict") == "unprotected")
+      return Note("pair", Verdict::kFailed, "unprotected: " + Text(status.at("why_unprotected")));
+    Expect("pair", caveats.empty(), "protected", Verdict::kWarning, "protected only in part: " + caveats);
   }
 
   void CheckFailoverMethods() {

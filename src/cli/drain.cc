@@ -11,7 +11,7 @@ namespace {
 
 // A new primary takes a moment to settle, and to learn where its peers send.
 constexpr Duration kForNewPrimary = 5s;
-// The peers' paths to a machine that has just returned count a moment after the pair is protected.
+// The peers' paths to a machine that has just returned count a moment after the pair is redundant.
 constexpr Duration kForPaths = 2s;
 
 absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair, Duration patience) {
@@ -49,8 +49,7 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
   if (!force) pair.RepeatSlowChecks(self);
   if (self.Is("primary") || !force) pair.AwaitSelfTests(/*needs_standby=*/self.Is("primary"));
   absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
-  if (!cost.ok() && !force && self.status.ok() && self.status->value("protected", false))
-    cost = AwaitSafeToStop(pair, kForPaths);
+  if (!cost.ok() && !force && self.redundant_pair()) cost = AwaitSafeToStop(pair, kForPaths);
   if (absl::Status edit = CheckThatPeersWillFindIt(config, pair); cost.ok() && !edit.ok()) cost = edit;
   bool switched = false;
   if (self.Is("primary") && (cost.ok() || force)) {

@@ -75,8 +75,8 @@ absl::Status Explain(const std::string& what, const absl::Status& why) {
 absl::Status FleetMember::Protection(bool bears_flaws) const {
   for (const Node& node : pair.nodes) {
     if (!node.status.ok()) return Explain(node.name, node.status.status());
-    if (node.protected_pair() || (bears_flaws && node.has_only_flaws())) continue;
-    return absl::FailedPreconditionError(Text(node.status->at("why_unprotected")));
+    if (node.redundant_pair() || (bears_flaws && node.has_only_flaws())) continue;
+    return absl::FailedPreconditionError(node.WhyNotRedundant());
   }
   return absl::OkStatus();
 }

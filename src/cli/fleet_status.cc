@@ -34,7 +34,8 @@ Summary Summarize(const FleetMember& member) {
   const Json& status = *(*primary)->status;
   const Json methods = member.pair.FailoverMethods().value_or(Json());
   const Json exposed = methods.contains("exposed") ? methods["exposed"] : Json();
-  if (!status.at("protected")) return {Health::kUnprotected, status.at("why_unprotected"), status, exposed};
+  if (status.at("verdict") == "unprotected")
+    return {Health::kUnprotected, status.at("why_unprotected"), status, exposed};
   for (const Json& application : status.at("applications")) {
     if (!application.value("stalled", false)) continue;
     return {Health::kStalled, Text(application.at("name")) + " does not consume its messages", status, exposed};
@@ -132,7 +133,8 @@ Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format
     PrintSpares(spares, format);
   }
   if (rows.front().first == Health::kStalled) return Exit::kUnserved;
-  return rows.front().first <= Health::kUnprotected ? Exit::kUnprotected : Exit::kDone;
+  if (rows.front().first <= Health::kUnprotected) return Exit::kUnprotected;
+  return rows.front().first == Health::kProtected ? Exit::kDone : Exit::kPartlyProtected;
 }
 
 }  // namespace hitless::cli

@@ -65,7 +65,7 @@ class CommandLine {
     app_.require_subcommand(1);
     app_.footer(
         "Exit status: 0 done, 1 failed or refused, 2 bad usage or configuration. From status: 3 unprotected, "
-        "4 messages wait for an application that is not attached or have waited 10 s.");
+        "4 messages wait for an application that is not attached or have waited 10 s, 5 only partly protected.");
     app_.add_subcommand("version", "Print the version.")->callback([] { std::cout << host::Version() << '\n'; });
     AddSettingUp();
     AddArbiter();
@@ -272,6 +272,10 @@ class CommandLine {
                  "status", "Show both machines, whether the pair is protected, and which associations are exposed.",
                  [this](Config config) { return Status(config, watch_, format()); }, About::kPair))
         ->add_flag("-w,--watch", watch_, "Show it again every second");
+    CLI::App* wait = WithJson(Add(
+        "wait", "Wait until the standby is in sync and both machines have passed their checks, as after a restart.",
+        [this](Config config) { return Wait(config, wait_timeout_s_, format()); }, About::kFile));
+    Option(wait, "--timeout", "S", wait_timeout_s_, "Fail after this long")->check(CLI::Range(0.0, 1e6));
     WithSelection(Add(
         "associations", "List associations: paths, queues, round trips, and how each would fail over.",
         [this](Config config) { return Associations(config, selection_, format()); }, About::kPair));
@@ -492,6 +496,7 @@ class CommandLine {
   // journal/bug-standby-that-could-not-serve.md.
   bool force_ = false;
   bool only_spares_ = false;
+  std::optional<double> wait_timeout_s_;
   Selection selection_;
   Target target_;
   CaptureOptions capture_;

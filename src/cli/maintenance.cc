@@ -13,7 +13,7 @@ constexpr Duration kHandOverTimeout = 5s;
 
 std::optional<std::string> ObjectionTo(const Pair& pair) {
   const Node& self = pair.nodes.front();
-  if (self.Is("primary") && !self.WhyNotStop(self.name).empty()) return Text(self.status->at("why_unprotected"));
+  if (self.Is("primary") && !self.WhyNotStop(self.name).empty()) return self.WhyNotRedundant();
   if (pair.nodes.size() > 1 && pair.nodes.back().in_maintenance()) return "its mate is in maintenance";
   return std::nullopt;
 }

@@ -65,6 +65,17 @@ void Node::Refresh(bool fresh) {
   if (status.ok() && !(IsStatus(*status) && status->at("node") == name)) {
     status = absl::UnavailableError("what answers is not the Hitless node " + name);
   }
+  if (!status.ok() || status->contains("redundant")) return;
+  // Version 2.0.1 calls every redundant pair protected.
+  (*status)["redundant"] = status->at("protected");
+  (*status)["protected"] = status->value("verdict", "") == "protected";
+}
+
+std::string Node::WhyNotRedundant() const {
+  for (const Json& caveat : status->value("caveats", Json::array())) {
+    if (caveat.at("name") == "untested") return Text(caveat.at("description"));
+  }
+  return Text(status->at("why_unprotected"));
 }
 
 std::string Node::WhyNotStop(const std::string& node) const {
@@ -132,7 +143,7 @@ void Pair::RetryOldRoutes() {
           check.at("check") == "route" || (check.at("check") == "way-in" && check.at("result") == "passed");
       return has_trials && check.at("node") == node.name && check.at("age_ms") > kFreshRoute / 1ms;
     };
-    if (!node.protected_pair() || std::ranges::none_of(node.status->value("checks", Json::array()), is_old)) continue;
+    if (!node.redundant_pair() || std::ranges::none_of(node.status->value("checks", Json::array()), is_old)) continue;
     if (!node.client.Command("/try-route").ok()) continue;
     std::this_thread::sleep_for(kSelfTestPoll);  // for the verdict to hear of it
     Refresh();
@@ -177,8 +188,6 @@ std::optional<std::string> Pair::AbsentReaderOfSpool() const {
   const absl::StatusOr<const Node*> primary = Primary();
   if (!primary.ok()) return std::nullopt;
   const Json& status = *(*primary)->status;
-  constexpr Duration kTimeToCollect = 10s;
-  if (status.value("protected_for_ms", int64_t{0}) * 1ms < kTimeToCollect) return std::nullopt;
   for (const Node& node : nodes) {
     for (const Json& spool : node.status.ok() ? node.status->value("spools", Json::array()) : Json::array()) {
       const auto reads_it = [&](const Json& each) {
@@ -237,7 +246,7 @@ absl::StatusOr<Json> Pair::SwitchOver(bool force) {
     Refresh();
     if (successor.Is("primary") && successor.status->at("epoch") > old_epoch) return successor.status;
     // The successor is out of our reach, but a standby that has a link to it can vouch for it.
-    const bool linked = predecessor.protected_pair() || predecessor.has_only_flaws();
+    const bool linked = predecessor.redundant_pair() || predecessor.has_only_flaws();
     if (!successor.status.ok() && predecessor.Is("standby") && linked) return predecessor.status;
   }
   return absl::DeadlineExceededError(

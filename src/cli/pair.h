@@ -22,8 +22,11 @@ struct Node {
   void Refresh(bool fresh = false);  // A fresh answer costs the arbiter a read. The first always is.
   bool Is(std::string_view role) const { return status.ok() && status->at("role") == role; }
   bool in_maintenance() const { return status.ok() && status->value("maintenance", Json()).is_string(); }
-  bool protected_pair() const { return status.ok() && status->at("protected"); }
-  // What "protected" does not cover; empty if it covers all. The census, unless it is null, is newer than the verdict.
+  // The standby is in sync, and neither machine has a flaw. Planned work needs no more than that.
+  bool redundant_pair() const { return status.ok() && status->at("redundant"); }
+  std::string WhyNotRedundant() const;
+  // What keeps the pair from being fully protected, if it is so in part. The census, unless it is null, is newer than
+  // the verdict.
   std::string Caveats(const Json& failover_methods) const;
   // The standby is in sync, but one of the two has not shown that it could serve.
   bool has_only_flaws() const { return status.ok() && !status->value("flaws", Json::array()).empty(); }
@@ -43,7 +46,6 @@ struct Pair {
   absl::StatusOr<const Node*> Primary() const;  // if both claim to be, the one with the later epoch
   // The application of a spool whose messages nobody is attached to read, if there is one. Nobody ever is for those
   // that were set aside.
-  // None is missed in the first seconds of protection, so a script that waits for that after a restart goes on.
   std::optional<std::string> AbsentReaderOfSpool() const;
   absl::StatusOr<Json> FailoverMethods() const;  // the primary's /failover-methods
 
@@ -56,7 +58,7 @@ struct Pair {
   void AwaitSelfTests(bool needs_standby);
   // Has the machine that is to stay try its route again, since a router may have changed since it last did.
   void RepeatSlowChecks(const Node& leaving);
-  // Has each machine of a protected pair try its route, unless it just has, and waits for the result.
+  // Has each machine of a redundant pair try its route, unless it just has, and waits for the result.
   void RetryOldRoutes();
   // The node's CheckSpoolsAreSaved, after a wait for a spool that is merely being written.
   absl::Status AwaitSavedSpools(const Node& node);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/pair.h"
+#include "pair/verdict.h"
 
 namespace hitless::cli {
 namespace {
@@ -139,7 +140,7 @@ std::string CaveatsOf(const Pair& pair, const Json& self) {
 
 std::string StandingOf(const Pair& pair, const Json& self) {
   const std::string caveats = CaveatsOf(pair, self);
-  if (self.at("protected")) return caveats.empty() ? "protected" : "PARTLY PROTECTED: " + caveats;
+  if (self.at("verdict") != "unprotected") return self.at("protected") ? "protected" : "PARTLY PROTECTED: " + caveats;
   const std::string standing =
       self.at("single") ? "a single gateway" : "UNPROTECTED: " + Text(self.at("why_unprotected"));
   return caveats.empty() ? standing : standing + "; " + caveats;
@@ -168,12 +169,28 @@ void Print(const Pair& pair, const Json& self, bool away) {
                                        : PrintFailoverMethods(self.at("failover_method"));
 }
 
+// The census is newer than the verdict's own count of the exposed associations.
+void ApplyCensus(Json& status) {
+  const Json census = status.at("failover_method");
+  if (census.is_null() || status.at("verdict") == "unprotected") return;
+  Json caveats = Json::array();
+  if (census.at("exposed") != 0)
+    caveats.push_back({{"name", "exposed"}, {"description", pair::Verdict::DescribeExposure(census.at("exposed"))}});
+  for (const Json& caveat : status.at("caveats")) {
+    if (caveat.at("name") != "exposed") caveats.push_back(caveat);
+  }
+  status.update({{"verdict", caveats.empty() ? "protected" : "partly-protected"},
+                 {"protected", caveats.empty()},
+                 {"caveats", caveats}});
+}
+
 // This machine's status, with its mate's and the primary's census inside it.
 absl::StatusOr<Json> Combine(const Pair& pair) {
   absl::StatusOr<Json> self = pair.nodes.front().status;
   if (!self.ok()) return self;
   (*self)["failover_method"] = pair.FailoverMethods().value_or(Json());
   (*self)["mate"] = pair.nodes.size() > 1 ? pair.nodes.back().status.value_or(Json()) : Json();
+  ApplyCensus(*self);
   return self;
 }
 
@@ -211,8 +228,10 @@ Outcome Status(const host::Config& config, bool watch, Format format) {
   const absl::StatusOr<Json> self = Combine(pair);
   if (!self.ok()) return self.status();
   format == Format::kJson ? PrintJson(*self) : Print(pair, *self, config.away);
-  if (!self->at("protected") && !self->at("single")) return Exit::kUnprotected;
-  return MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool() ? Exit::kUnserved : Exit::kDone;
+  const bool single = self->at("single");
+  if (!single && self->at("verdict") == "unprotected") return Exit::kUnprotected;
+  if (MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool()) return Exit::kUnserved;
+  return single || self->at("protected") ? Exit::kDone : Exit::kPartlyProtected;
 }
 
 }  // namespace hitless::cli

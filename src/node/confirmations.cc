@@ -34,6 +34,7 @@ bool Confirmations::IsAwaited(const sctp::Tcb& tcb) const {
     const std::optional<Side> side = sctp::SideOf(context_.config.sctp, address);
     return side && !tcb.steering.HasReached(*side);
   };
+  if (sctp::IsOurs(context_.config.sctp, sctp::NameOfPeer(tcb))) return false;
   return tcb.is_up() && std::ranges::any_of(tcb.local_addresses, is_unconfirmed) &&
          (all_missed_ || context_.peers.Find(sctp::NameOfPeer(tcb)).blamed_at >= missed_since_);
 }

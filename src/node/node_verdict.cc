@@ -74,7 +74,7 @@ void Node::Recheck() {
 }
 
 bool Node::HasHeardArbiterSince(Instant since) {
-  if (!context_.verdict.is_protected() || context_.arbiter.confirmed_at() >= since) return true;
+  if (context_.verdict.is_unprotected() || context_.arbiter.confirmed_at() >= since) return true;
   context_.arbiter.ReadSoon();
   return false;
 }
@@ -108,10 +108,11 @@ void Node::TellOfHealth(pair::NodeStatus& status) {
 void Node::CountUnprotectedTime() {
   const AwakeTime awake = context_.watch.awake();
   const Duration passed = awake - std::exchange(protection_counted_at_, awake);
-  const bool is_protected = context_.config.pair.single || context_.verdict.is_protected();
+  using enum pair::Verdict::Standing;
+  const pair::Verdict::Standing standing = context_.config.pair.single ? kProtected : context_.verdict.standing();
   Counters& counters = context_.counters;
-  if (primary() && !is_protected) counters.unprotected += passed;
-  counters.protected_for = primary() && is_protected ? counters.protected_for + passed : 0s;
+  if (primary() && standing == kUnprotected) counters.unprotected += passed;
+  counters.protected_for = primary() && standing == kProtected ? counters.protected_for + passed : 0s;
 }
 
 }  // namespace hitless::node

@@ -26,6 +26,7 @@ constexpr std::string_view kMakeAlike = "give both machines the same service add
 constexpr std::string_view kNamePublic =
     "the peer was told of private addresses that it has never used: behind a NAT, set each node's `public`; "
     "otherwise mend its way to that network, and have the association opened anew";
+constexpr std::string_view kAdoptForInternal = "it joins two of this pair's applications: turn on steering.adoption";
 constexpr std::string_view kSteer =
     "turn on steering.adoption or steering.shadowing, enable ASCONF on the peer, or declare its group's "
     "peer_failover_ms";
@@ -77,10 +78,20 @@ bool HasJustOpened(const sctp::AssociationStatus& association, Duration now) {
          });
 }
 
+// Each end knows only one address of the other, and a survivor that has both reaches itself without any network.
+Outlook OutlookOfInternal(const pair::Settings& settings, Duration takeover) {
+  if (settings.steering == pair::SteeringMethod::kPlain)
+    return {.probed = true, .stall = kFactoryStall, .remedy = kAdoptForInternal};
+  return {.failover_method = FailoverMethod::kAdoption, .probed = true, .stall = takeover + kAdoptionStall};
+}
+
 Outlook OutlookUnder(const pair::Settings& settings, Duration now, const sctp::AssociationStatus& association,
                      const pair::Config& pair, std::optional<Side> lost = std::nullopt) {
   Outlook outlook = {.probed = association.reached[0] && association.reached[1], .stall = Duration::max()};
   const Duration takeover = settings.suspect_after + kSwapAndPromotion;
+  // No failure of ours would stall it further.
+  if (association.is_peer_away) return {.failover_method = FailoverMethod::kNotNeeded, .probed = outlook.probed};
+  if (association.is_internal) return OutlookOfInternal(settings, takeover);
   Duration detour{};
   for (const Side survivor : kSides) {
     if (survivor != lost) detour = std::max(detour, CountLostNetworks(association, survivor) * kStallPerDeadAddress);
@@ -125,7 +136,8 @@ Outlook OutlookAt(Duration now, const sctp::AssociationStatus& association, cons
   Outlook outlook = OutlookUnder(settings, now, association, pair);
   if (outlook.exposed() && !are_alike) outlook.remedy = kMakeAlike;
   // Only a crash costs a timeout, so this does not stand in the way of stopping a machine.
-  const bool may_try_useless_addresses = association.may_not_use_private_addresses && !HasJustOpened(association, now);
+  const bool may_try_useless_addresses = association.may_not_use_private_addresses && !association.is_peer_away &&
+                                         !association.is_internal && !HasJustOpened(association, now);
   if (settings.steering == pair::SteeringMethod::kAdoption && may_try_useless_addresses)
     return {.probed = outlook.probed, .stall = kOutOfScopeStall, .remedy = kNamePublic};
   return outlook;

@@ -8,8 +8,9 @@
 // What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
 namespace hitless::node {
 
-enum class FailoverMethod : uint8_t { kShadowing, kAdoption, kSetPrimary, kPeerTimers, kNone };
-inline constexpr std::array kFailoverMethodNames = {"shadowing", "adoption", "set-primary", "peer-timers", "none"};
+enum class FailoverMethod : uint8_t { kShadowing, kAdoption, kSetPrimary, kPeerTimers, kNotNeeded, kNone };
+inline constexpr std::array kFailoverMethodNames = {"shadowing",   "adoption",   "set-primary",
+                                                    "peer-timers", "not-needed", "none"};
 
 struct Outlook {
   FailoverMethod failover_method = FailoverMethod::kNone;

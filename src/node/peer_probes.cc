@@ -131,6 +131,7 @@ void PeerProbes::Discover(const sctp::Store& store) {
 // A peer's probes go to one association after another, because one of them may be dead at the peer. Behind a wall only
 // those will do that were dialled to this machine.
 void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin) {
+  if (sctp::IsOurs(context_.config.sctp, sctp::NameOfPeer(tcb))) return;  // It joins two of our applications.
   has_had_association_ |= tcb.is_up();
   const uint32_t key = PeerTable::KeyOf(sctp::NameOfPeer(tcb));
   auto found = table_.peers.find(key);
@@ -214,6 +215,7 @@ void PeerProbes::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
 void PeerProbes::NoteCaller(const sctp::Datagram& datagram) {
   const IpAddress& name = datagram.route.remote;
   if (has_had_association_ || table_.peers.size() >= kWitnessesKept || !sctp::IsUnicast(name)) return;
+  if (sctp::IsOurs(context_.config.sctp, name)) return;
   const auto packet = wire::Packet::Parse(datagram.packet);
   if (!packet || !packet->chunks.Find(wire::ChunkType::kInit) || !wire::HasValidChecksum(datagram.packet)) return;
   Peer caller{{name, packet->header.source_port, packet->header.destination_port}};

@@ -304,10 +304,13 @@ void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
   if (!IsPaired()) return;
   constexpr int kRoundsToFail = 4;
   for (sctp::AssociationStatus& association : associations) {
-    // Behind a wall, a machine needs no path of its own: it is probed from, and would adopt, its mate's address.
     const PeerTable::Peer& peer = context_.peers.Find(association.peer.origin);
-    if (!peer.unheard || !peer.Shuns(*peer.unheard) || association.may_not_use_private_addresses) continue;
     const PeerTable::Row& row = peer.any.rows[0];
+    association.is_internal = sctp::IsOurs(context_.config.sctp, association.peer.origin);
+    association.is_peer_away = row.IsSilentToBoth() && !peer.may_hold_answers &&
+                               std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsToFail;
+    // Behind a wall, a machine needs no path of its own: it is probed from, and would adopt, its mate's address.
+    if (!peer.unheard || !peer.Shuns(*peer.unheard) || association.may_not_use_private_addresses) continue;
     if (!row.latest(*peer.unheard) || row.failures(*peer.unheard) >= kRoundsToFail) continue;
     association.reaches[Index(*peer.unheard)] |= association.reaches[Index(Other(*peer.unheard))];
   }
@@ -319,6 +322,8 @@ void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
     for (sctp::AssociationStatus& association : associations) {
       const PeerTable::Peer& peer = context_.peers.Find(association.peer.origin);
       if (misses_all || peer.any.rows[0].Blames(side, context_.watch.awake())) association.reaches[Index(side)] = false;
+      // One machine finds a peer to be away a round before the other does.
+      if (peer.any.rows[0].IsSilentToBoth() && !association.is_peer_away) continue;
       for (sctp::PathStatus& path : association.paths) {
         const auto way = std::ranges::find(peer.ways, path.address, &PeerTable::Way::remote);
         const bool is_silent = way != peer.ways.end() && way->rows[0].latest(side) == pair::Outcome::kSilent &&

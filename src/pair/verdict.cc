@@ -38,6 +38,12 @@ bool Verdict::has_flaw() const {
       findings_, [](const Findings& machine) { return std::ranges::any_of(machine.list(), &Finding::is_flaw); });
 }
 
+bool Verdict::is_unprotected() const {
+  bool has_failure = !in_sync();
+  ForEachFlaw([&](Check check, Side side) { has_failure |= Fails(side, check); });
+  return has_failure;
+}
+
 void Verdict::Doubt(std::string why) {
   if (in_sync()) why_out_of_sync_ = std::move(why);
 }
@@ -106,9 +112,10 @@ std::string Verdict::DescribeExposure(size_t associations) {
 
 std::vector<Verdict::Caveat> Verdict::Caveats() const {
   std::vector<Caveat> caveats;
-  if (!is_protected()) return caveats;
-  const auto [exposed, way_in_untested, peers_untested] = kCaveatNames;
+  if (is_unprotected()) return caveats;
+  const auto [exposed, untested, way_in_untested, peers_untested] = kCaveatNames;
   if (exposed_associations_ > 0) caveats.push_back({exposed, DescribeExposure(exposed_associations_)});
+  if (has_flaw()) caveats.push_back({untested, DescribeFlaws()});
   for (const Side side : {standby(), primary()}) {
     const auto is_untestable = [&](Check check) { return of(side)[check].result() == Result::kNothingToTest; };
     const char* const role = side == primary() ? "primary" : "standby";
@@ -123,9 +130,10 @@ std::vector<Verdict::Caveat> Verdict::Caveats() const {
   return caveats;
 }
 
-std::string_view Verdict::Word() const {
-  if (!is_protected()) return "unprotected";
-  return Caveats().empty() ? "protected" : "partly-protected";
+Verdict::Standing Verdict::standing() const {
+  if (is_unprotected()) return Standing::kUnprotected;
+  const bool has_caveat = exposed_associations_ > 0 || has_flaw() || !Caveats().empty();
+  return has_caveat ? Standing::kPartlyProtected : Standing::kProtected;
 }
 
 }  // namespace hitless::pair

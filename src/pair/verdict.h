@@ -12,28 +12,36 @@ namespace hitless::pair {
 // The health of a pair. Each node measures, the primary alone judges, and its heartbeats carry this to the standby.
 // Everything that acts on health, or shows it, reads this and has no rule of its own.
 //
-// The pair is protected if the standby is in sync, and every check that is needed has passed within its age on both
-// machines. A check that has not is a *flaw*. Those that compare the two machines' settings count against the standby.
+// A needed check that has not passed within its age is a *flaw*: it has failed, or it is untested. Those that compare
+// the two machines' settings count against the standby. Planned work waits until the pair is *redundant*, which means
+// that the standby is in sync and neither machine has a flaw.
 //
-// A protected pair may still know that a failure would stall some peer for too long, or have a way that nothing can
-// test. That is a *caveat*, and the pair is then only *partly* protected. No action of the pair's would mend a caveat,
-// so it stops no planned work.
+//   unprotected:       the standby is out of sync, or a check has failed.
+//   partly protected:  neither, but there is a *caveat*. Something is untested, or a failure would stall some peer for
+//                      too long. No action of the pair's mends a caveat that is not also a flaw.
+//   protected:         none of these.
 class Verdict {
  public:
+  enum class Standing : uint8_t { kUnprotected, kPartlyProtected, kProtected };
+  static constexpr std::array kStandingNames = {"unprotected", "partly-protected", "protected"};
+
   struct Caveat {
     std::string_view name;  // one of kCaveatNames
     std::string description;
   };
-  static constexpr std::array<std::string_view, 3> kCaveatNames = {"exposed", "way-in-untested", "peers-untested"};
+  static constexpr std::array<std::string_view, 4> kCaveatNames = {"exposed", "untested", "way-in-untested",
+                                                                   "peers-untested"};
 
   Verdict() = default;
   // `findings` are by Side.
   Verdict(Side primary, std::optional<std::string> why_out_of_sync, std::array<Findings, 2> findings);
 
-  bool is_protected() const { return in_sync() && !has_flaw(); }
+  Standing standing() const;
+  bool is_unprotected() const;
+  bool is_protected() const { return in_sync() && !has_flaw(); }  // It is redundant, whatever its caveats.
   bool in_sync() const { return !why_out_of_sync_; }
   bool has_flaw() const;
-  std::vector<Caveat> Caveats() const;  // none unless it is protected
+  std::vector<Caveat> Caveats() const;  // none if it is unprotected
   // Those that a failure could stall for longer than is promised. NodeStatus::Fields says where this travels.
   uint32_t exposed_associations() const { return exposed_associations_; }
   void SetExposedAssociations(uint32_t count) { exposed_associations_ = count; }
@@ -59,8 +67,8 @@ class Verdict {
   std::vector<std::string> FlawNames() const;
   std::string DescribeFlaws() const;
   static std::string DescribeExposure(size_t associations);
-  std::string WhyUnprotected() const;  // empty if it is protected
-  std::string_view Word() const;       // "protected", "partly-protected" or "unprotected"
+  std::string WhyUnprotected() const;  // empty if it is redundant
+  std::string_view Word() const { return kStandingNames[static_cast<size_t>(standing())]; }
 
   friend bool operator==(const Verdict&, const Verdict&) = default;
   static void Fields(auto& self, auto&& visit) {

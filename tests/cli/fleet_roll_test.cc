@@ -52,6 +52,7 @@ class Roll : public host::LoopbackPair {
                    {"associations", 0},
                    {"protected", true},
                    {"why_unprotected", ""},
+                   {"why_not_stop", {{"primary", ""}, {"standby", ""}}},
                    {"standby", "b"},
                    {"arbiter_reachable", true},
                    {"held_by", Json::object()},

@@ -12,7 +12,7 @@ from pathlib import Path
 import machines
 
 _DOCS = Path(__file__).resolve().parents[2] / "docs"
-_UNTIL_PROTECTED = "until hitless status; do sleep 0.2; done"
+_UNTIL_PROTECTED = "hitless wait"
 _READ_EMBEDDED = "journalctl --unit hitless-arbiter --output cat | grep ^{ | tail -n 1 | jq .record"
 _READ_ETCD = "etcdctl --user root:$(cat etcd-root.password) get --print-value-only /hitless/pairs/site-1/record"
 
@@ -35,7 +35,7 @@ def lacks(gateway):
     """The first thing that the gateway should have and has not, or None."""
     process = "$(systemctl show --property MainPID --value hitless)"
     needs = {
-        "its role": "timeout 5 sh -c 'until hitless status; do sleep 0.2; done'",
+        "its role": "hitless wait --timeout 5",
         "a user of its own": f"[ $(stat --format %U /proc/{process}) = hitless ]",
         "its fence": "hitless status --json | jq --exit-status .fence",
         "real-time priority": "hitless status --json | jq --exit-status .loop.realtime",

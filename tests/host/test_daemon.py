@@ -68,7 +68,9 @@ class Pair:
         return json.loads(self.command(node, "status", "--json").stdout or "{}")
 
     def protected(self):
-        return all(self.command(node, "status").returncode == 0 for node in "ab")
+        return all(
+            self.command(node, "status").returncode in (0, 5) and self.status(node)["redundant"] for node in "ab"
+        )
 
     def log(self, name):
         return (self.folder / f"{name}.log").read_text()

@@ -54,7 +54,7 @@ def scrapes(tmp_path_factory):
         start("hitless-echo", "echo pair.key a/application.sock b/application.sock")
         _scrape_when("a", "hitless_application_attached")
         start("hitless", "run --config b.toml")
-        return {node: _on_an_idle_host(_scrape_when(node, "hitless_protected")) for node in ("b", "a")}
+        return {node: _on_an_idle_host(_scrape_when(node, "hitless_redundant")) for node in ("b", "a")}
 
 
 def _on_an_idle_host(scrape):

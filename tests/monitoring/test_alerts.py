@@ -12,7 +12,7 @@ _GONE = later(1, "stale")
 # For each alert, a trouble that must fire it and no other.
 _TROUBLES = {
     "HitlessNoPrimary": {'a hitless_role.*"primary"': later(1, 0)},
-    "HitlessUnprotected": {". hitless_protected": later(1, 0)},
+    "HitlessUnprotected": {". hitless_unprotected\\b": later(0, 1)},
     "HitlessUnfit": {'. hitless_flaw.*"standby-peers"': later(0, 1)},
     "HitlessSideVacant": {"a hitless_side_vacant": later(0, 1)},
     "HitlessNoSpareLeft": {". hitless_takes_spares": steady(1)},

@@ -42,6 +42,26 @@ TEST(Caveats, PortThatNeitherAPeerNorTheMateHasReachedIsOne) {
   EXPECT_EQ(CaveatsOf(site.pair), Names{});
 }
 
+TEST(Caveats, CheckThatIsUntestedIsOneAndOnlyAFailureMakesThePairUnprotected) {
+  std::array<pair::Findings, 2> findings;
+  findings[Index(Side::kB)].Set(pair::Check::kSomePeers, {pair::Result::kUntested, 3s, 2s});
+  const pair::Verdict untested(Side::kA, std::nullopt, findings);
+  EXPECT_EQ(untested.Word(), "partly-protected");
+  EXPECT_THAT(untested.Caveats(), testing::ElementsAre(testing::Field(&pair::Verdict::Caveat::name, "untested")));
+  EXPECT_FALSE(untested.AllowsStopping(Side::kA));
+  findings[Index(Side::kB)].Note(pair::Check::kDisk, false);
+  EXPECT_EQ(pair::Verdict(Side::kA, std::nullopt, findings).Word(), "unprotected");
+}
+
+TEST(Caveats, PeerThatIsOffForBothMachinesIsNone) {
+  ProbedPair site(3, /*adoption=*/true);
+  ASSERT_EQ(CaveatsOf(site.pair), Names{});
+  site.is_answered = [](const ProbedPair::Probe& probe) { return probe.peer != 0; };
+  EXPECT_FALSE(site.Ever([&] { return site.verdict().Word() != "protected"; }, 8s));
+  site.is_answered = [](const ProbedPair::Probe& probe) { return probe.peer != 0 || probe.from == Side::kA; };
+  EXPECT_TRUE(site.Ever([&] { return site.verdict().Word() == "unprotected"; }, 4s));
+}
+
 TEST(Caveats, WayInThatCannotBeTriedIsOne) {
   std::array<pair::Findings, 2> findings;
   findings[Index(Side::kB)].Set(pair::Check::kWayIn, {pair::Result::kNothingToTest, 0s, 0s});

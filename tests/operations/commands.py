@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from collections import namedtuple
 
-from rig import PEER, await_protection, eventually
+from rig import PEER, await_protection, eventually, is_redundant
 
 Command = namedtuple("Command", "words times stdin", defaults=[""])
 
@@ -49,7 +49,7 @@ class Operator:
         self.await_protection()
 
     def await_protection(self):
-        eventually(lambda: self.site.a.status().get("protected"), 40)
+        eventually(lambda: is_redundant(self.site.a.status()), 40)
         await_protection(self.site.a, self.site.b)
 
     def cut_power(self, *names):

@@ -45,7 +45,7 @@ def has_proved_both_machines(site):
     """A new peer is given time for its first answers, so "protected" alone might come too early."""
     status = site.a.status()
     proofs = [check for check in status["checks"] if check["check"] == "some-peers"]
-    return status["protected"] and all(proof["result"] == "passed" and proof["age_ms"] < 300 for proof in proofs)
+    return status["redundant"] and all(proof["result"] == "passed" and proof["age_ms"] < 300 for proof in proofs)
 
 
 def expect_to_survive(site, fault, stack, *options, **more):

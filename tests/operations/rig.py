@@ -119,8 +119,13 @@ class Gateway:
         return int(output[-3:]), output[:-3]
 
 
+def is_redundant(status):
+    """Version 2.0.1 calls that protected."""
+    return status.get("redundant", status.get("protected"))
+
+
 def await_protection(*gateways):
-    eventually(lambda: all(gateway.status().get("protected") for gateway in gateways))
+    eventually(lambda: all(is_redundant(gateway.status()) for gateway in gateways))
 
 
 class Site:

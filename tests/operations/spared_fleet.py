@@ -142,12 +142,12 @@ class SparedFleet:
         began = time.monotonic()
         for place in places:
             self.power_off(place)
-        eventually(lambda: all(self.metric(each, "hitless_protected") == 0 for each in survivors.values()))
+        eventually(lambda: all(self.metric(each, "hitless_redundant") == 0 for each in survivors.values()))
         took_s = {}
         while len(took_s) < len(self.spares):
             assert time.monotonic() - began < within_s, f"only these were protected again in time: {took_s}"
             for pair, address in survivors.items():
-                if pair not in took_s and self.metric(address, "hitless_protected") == 1:
+                if pair not in took_s and self.metric(address, "hitless_redundant") == 1:
                     took_s[pair] = round(time.monotonic() - began, 2)
         claims = self.claims()
         assert all(len(sides) == 1 for sides in claims.values()), claims

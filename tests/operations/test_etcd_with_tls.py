@@ -51,13 +51,13 @@ class Etcd:
 
 
 def _lose_primary(site):
-    eventually(lambda: site.a.status().get("protected"), 40)
+    eventually(lambda: site.a.status().get("redundant"), 40)
     await_protection(site.a, site.b)
     primary, standby = (site.a, site.b) if site.a.status()["role"] == "primary" else (site.b, site.a)
     primary.kill()
     eventually(lambda: standby.get("/primary")[0] == 200)
     primary.start()
-    eventually(lambda: primary.status().get("protected"), 40)
+    eventually(lambda: primary.status().get("redundant"), 40)
 
 
 def test_calls_outlast_a_new_authority_a_restore_and_takeovers(folder, make_site):

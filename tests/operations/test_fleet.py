@@ -86,7 +86,7 @@ def test_status_lists_the_worst_first_and_does_not_take_the_records_word(fleet):
         fleet.gateways["west", node].process.send_signal(signal.SIGSTOP)
     for place in (("west", "a"), ("west", "b"), ("north", "b")):
         fleet.gateways[place].kill()
-    eventually(lambda: not fleet.gateways["north", "a"].status()["protected"])
+    eventually(lambda: not fleet.gateways["north", "a"].status()["redundant"])
     listed = [(each["pair"], each["health"]) for each in fleet.ask("status", expect=3)]
     assert listed == [("west", "down"), ("north", "unprotected"), ("east", "protected")]
     assert len(fleet.ask("status", "--pairs", "e*")) == 1

@@ -92,7 +92,7 @@ def test_reload_is_rehearsed_goes_pair_by_pair_and_stops_at_the_first_that_fails
 
     assert fleet.change("reload", expect=1)["untouched"] == ["west"]
     assert fleet.find("hlr") == [("east", 0)]
-    assert fleet.gateways["north", "a"].status()["protected"]
+    assert fleet.gateways["north", "a"].status()["redundant"]
 
     fleet.gateways["north", "a"].append(NAMED)
     assert fleet.gateways["north", "a"].ask("reload", "--dry-run")["changed"]

@@ -2,20 +2,13 @@
 
 import json
 
-import pytest
 from commands import Operator, line
 from rig import eventually
 
 
-def _is_overdue(status):
-    return max(status["protected_for_ms"], status["mate"]["protected_for_ms"]) >= 10_000
-
-
 def _has_missed_the_reader(site):
-    """`until hitless status` ends after a restart, since a spool counts only after 10 s of protection."""
     result = site.a.host.run("hitless", "status", site.a.config, "--json")
-    status = json.loads(result.stdout)
-    assert result.returncode == (3 if not status["protected"] else 4 if _is_overdue(status) else 0)
+    assert result.returncode == (3 if json.loads(result.stdout)["verdict"] == "unprotected" else 4)
     return result.returncode == 4
 
 
@@ -42,16 +35,13 @@ def test_an_import_that_cannot_be_kept_whole_changes_nothing(make_site):
     assert [each["name"] for each in operator.messages()] == ["one"]
 
 
-@pytest.mark.xfail(reason="journal/bug-answers-that-leave-messages-out.md", shows="the spool goes unreported")
 def test_a_spool_is_reported_as_soon_as_the_pair_is_protected(make_site):
     operator = Operator(make_site())
     operator.make_wait("one")
     operator.end_lineage()
     node = operator.site.a
-    eventually(lambda: node.status()["protected"])
+    eventually(lambda: node.status()["redundant"])
     result = node.host.run("hitless", "status", node.config, "--json")
-    if _is_overdue(json.loads(result.stdout)):
-        pytest.skip("this host has let the first 10 s pass")
     assert result.returncode == 4, "the spool goes unreported"
 
 

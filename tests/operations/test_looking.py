@@ -7,7 +7,6 @@ import signal
 import struct
 import subprocess
 
-import pytest
 from rig import PEER, await_protection, eventually
 
 TUNED_LISTENER = """
@@ -37,7 +36,6 @@ def sctp_ports_in(capture):
         rest = rest[16 + size :]
 
 
-@pytest.mark.xfail(shows="it is called protected")
 def test_a_pair_with_exposed_associations_is_not_called_protected_in_json(make_site):
     site = make_site()
     site.start()

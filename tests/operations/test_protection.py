@@ -128,7 +128,7 @@ def test_the_fence_follows_a_clock_that_is_behind_the_hosts(make_site):
     site.await_associations(1)
     eventually(lambda: site.b.status()["counters"]["pair"]["probes_sent"] > 0)
     time.sleep(1)  # Probes that its fence kept in would be missed by now.
-    assert site.b.status()["fence"] and site.b.status()["protected"]
+    assert site.b.status()["fence"] and site.b.status()["redundant"]
 
 
 def test_drain_heeds_a_flaw_of_the_primary_while_the_arbiter_is_away(site):

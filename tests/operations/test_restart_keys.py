@@ -145,10 +145,10 @@ def test_another_arbiter_by_reload_and_no_protection_meanwhile(site, order):
 
     first, second = (getattr(site, name) for name in order)
     move(first)
-    eventually(lambda: not first.status()["protected"] and not second.status()["protected"])
+    eventually(lambda: not first.status()["redundant"] and not second.status()["redundant"])
     for _ in range(15):  # The primary writes its record every second.
         time.sleep(0.1)
-        assert not first.status()["protected"]
+        assert not first.status()["redundant"]
     move(second)
     await_protection(site.a, site.b)
     site.arbiter.kill()

@@ -47,7 +47,7 @@ def _retained(gateway):
 
 
 def _await_protection(fleet):
-    eventually(lambda: all(fleet.metric(f"10.3.0.{side}:7412", "hitless_protected") for side in (1, 2)), 30)
+    eventually(lambda: all(fleet.metric(f"10.3.0.{side}:7412", "hitless_redundant") for side in (1, 2)), 30)
 
 
 def test_they_outlast_both_machines_and_a_returning_one_does_not_undo_a_drop(folder):

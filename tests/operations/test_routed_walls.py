@@ -31,7 +31,7 @@ def results_of(site, name):
 @pytest.mark.parametrize("dialled, ignored", ["ab", "ba"])
 def test_pair_is_protected_if_every_peer_takes_only_one_address(make_site, dialled, ignored):
     site = start_behind_wall(make_site, ADDRESSES[ignored])
-    eventually(lambda: site.a.status()["protected"])
+    eventually(lambda: site.a.status()["redundant"])
     with closing(FarPeer(site, site.office, "usrsctp", dials=ADDRESSES[dialled], seconds=12)) as peer:
         peer.await_echoes(20)
         eventually(lambda: results_of(site, "way-in") and has_proved_both_machines(site), seconds=5)
@@ -49,6 +49,6 @@ def test_filter_on_the_standbys_port_is_reported_before_any_peer_has_come(make_s
         site = start_routed(make_site(steering="adoption", peers=ROUTED), ROUTER)
     else:
         site = start_link_local(make_site)
-    eventually(lambda: site.a.status().get("protected") and results_of(site, "port") == ["passed"] * 2, 30)
+    eventually(lambda: site.a.status().get("redundant") and results_of(site, "port") == ["passed"] * 2, 30)
     load_rules(site.b.host, DROPS_SCTP)
     eventually(lambda: site.a.status()["flaws"] == ["standby-port"])

@@ -23,5 +23,5 @@ def test_status_is_never_protected_by_an_arbiter_that_was_gone_before_it_was_ask
         await_protection(site.a, site.b)
         site.arbiter.kill()
         site.arbiter.wait()
-        assert not gateway.status()["protected"]
+        assert not gateway.status()["redundant"]
         site.start_arbiter()

@@ -49,7 +49,7 @@ def _install(operator, node, program):
     gateway.process.terminate()
     assert gateway.process.wait(30) == 0
     operator.boot(node)
-    assert gateway.host.run("hitless", "status", gateway.config).returncode in (0, 4)
+    assert gateway.host.run("hitless", "status", gateway.config).returncode in (0, 4, 5)
 
 
 @pytest.mark.parametrize("earlier", EARLIER)

@@ -42,6 +42,11 @@ def read_records(path, last=None):
         return RECORD.iter_unpack(f.read(wanted * RECORD.size))
 
 
+def is_redundant(status):
+    """The promises hold for such a pair, caveats or not. Version 2.0.1 calls it protected."""
+    return bool(status.get("redundant", status.get("protected")))
+
+
 class UnixConnection(http.client.HTTPConnection):
     def __init__(self, path):
         super().__init__("localhost")
@@ -475,9 +480,7 @@ class Site:
             self.exact_spools.update(
                 (s["id"], s["lineage"], s["messages"]) for s in status.get("spools", ()) if s["exact"]
             )
-            self.polls.append(
-                (began, now(), node, status.get("role"), status.get("epoch") or 0, bool(status.get("protected")))
-            )
+            self.polls.append((began, now(), node, status.get("role"), status.get("epoch") or 0, is_redundant(status)))
             time.sleep(0.02)
 
     def primary(self):
@@ -494,7 +497,7 @@ class Site:
     def protected(self):
         def counts(status):
             excusing_nothing = {"link-rate", *self.s.standing_flaws}  # A crash in overload must be hitless too.
-            return status.get("protected") or set(status.get("flaws") or [None]) <= excusing_nothing
+            return is_redundant(status) or set(status.get("flaws") or [None]) <= excusing_nothing
 
         return sorted(s["role"] for s in list(self.status.values()) if counts(s)) == ["primary", "standby"]
 

@@ -53,6 +53,7 @@ httplib::Client AdminClient::Connect(Duration timeout) const {
   httplib::Client client(host_, port_);
   if (port_ == 0) client.set_address_family(AF_UNIX);
   client.set_interface(source_);
+  client.set_default_headers({{"User-Agent", "hitless"}});  // see AdminRequest::is_from_earlier_command
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(1s);
   client.set_read_timeout(timeout);

@@ -102,7 +102,8 @@ AdminServer::~AdminServer() = default;
 
 void AdminServer::AddQuery(const std::string& path, Handler handler) {
   const auto serve = [handler](const httplib::Request& request, httplib::Response& response) {
-    Answer(handler({request.params, request.body}), response);
+    const bool is_earlier = request.get_header_value("User-Agent").starts_with("cpp-httplib/");
+    Answer(handler({request.params, request.body, is_earlier}), response);
   };
   router_->Get(path, serve);
 }

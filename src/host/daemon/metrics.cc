@@ -79,7 +79,10 @@ void AddPair(const Report& report, Scrape& scrape) {
   if (report.machines.size() == 1) return;  // A single gateway must not look like a pair in trouble.
 
   scrape.Gauge("epoch", "The latest epoch that this node knows of", record ? record->epoch.value : 0);
-  scrape.Gauge("protected", "Whether the pair would survive the failure of either machine", status.is_protected);
+  scrape.Gauge("protected", "Whether the failure of either machine would be hitless, with no caveat",
+               report.is_protected());
+  scrape.Gauge("unprotected", "Whether the standby is out of sync, or a check has failed", report.is_unprotected());
+  scrape.Gauge("redundant", "Whether the standby is in sync, and neither machine has a flaw", status.is_protected);
   const std::vector<pair::Verdict::Caveat> caveats = status.verdict.Caveats();
   for (const std::string_view name : pair::Verdict::kCaveatNames) {
     scrape.Gauge("caveat", "Whether the pair is only partly protected, for this reason",
@@ -108,7 +111,7 @@ void AddPair(const Report& report, Scrape& scrape) {
   scrape.Gauge("wal_given_up", "Whether the primary goes on without its disk", status.wal_given_up);
   scrape.Gauge("kept_bytes", "Payloads in earlier copies of the state, kept until a catch-up ends", status.kept_bytes);
   scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);
-  scrape.Counter("unprotected_seconds", "Time that this node was primary of a pair that was not protected",
+  scrape.Counter("unprotected_seconds", "Time that this node was primary of a pair that was unprotected",
                  Seconds(report.counters.unprotected));
   scrape.Counter("back_pressure_seconds", "Time that input waited for the link or the standby",
                  Seconds(report.counters.back_pressure));
@@ -146,7 +149,8 @@ void AddRetainedReads(const Report& report, Scrape& scrape) {
   for (const auto& [name, reads] : applications) {
     const prometheus::Labels labels = {{"application", name}};
     scrape.Gauge("retained_reads_bytes", "What the copies of its program's reads take in memory", reads.bytes, labels);
-    scrape.Gauge("retained_reads_full", "Whether those lack room, so that its program is not fed", reads.is_full, labels);
+    scrape.Gauge("retained_reads_full", "Whether those lack room, so that its program is not fed", reads.is_full,
+                 labels);
   }
   scrape.Gauge("retained_reads_filling", "Whether such copies have half of their room on this disk",
                report.retained.is_disk_filling);

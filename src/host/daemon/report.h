@@ -35,7 +35,11 @@ struct Report {
   Archivist::Figures retained;
 
   static Report Of(Daemon& daemon);
-  std::string ToJson() const;
+  bool is_protected() const { return status.verdict.standing() == pair::Verdict::Standing::kProtected; }
+  bool is_unprotected() const { return status.verdict.is_unprotected(); }
+  // The `fleet roll` of 2.0.1 waits for `protected`, by which it means `redundant`. Its other commands read the
+  // caveats.
+  std::string ToJson(bool for_earlier_command = false) const;
 };
 
 }  // namespace hitless::host

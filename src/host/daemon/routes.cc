@@ -36,7 +36,8 @@ class Routes {
 
   // With `fresh`, it says "protected" only once the arbiter has answered a read that was made for this request.
   AdminReply GetStatus(const Report& report, const AdminRequest& request) {
-    if (!request.parameters.contains("fresh") || !report.status.is_protected) return {.body = report.ToJson()};
+    const bool is_earlier = request.is_from_earlier_command;
+    if (!request.parameters.contains("fresh") || report.is_unprotected()) return {.body = report.ToJson(is_earlier)};
     const auto has_heard = [&daemon = daemon_, since = Now()] {
       return daemon.gateway().node().HasHeardArbiterSince(since);
     };
@@ -44,7 +45,7 @@ class Routes {
          daemon_.OnLoop(has_heard) == false && Now() < give_up;)
       std::this_thread::sleep_for(2ms);
     const std::optional<Report> later = daemon_.OnLoop([&daemon = daemon_] { return Report::Of(daemon); });
-    return later ? AdminReply{.body = later->ToJson()} : Unresponsive();
+    return later ? AdminReply{.body = later->ToJson(is_earlier)} : Unresponsive();
   }
   AdminReply GetHealth(const Report& report, const AdminRequest&) { return RoleIs(report, report.status.role); }
   AdminReply GetPrimary(const Report& report, const AdminRequest&) { return RoleIs(report, node::Role::kPrimary); }
@@ -173,8 +174,9 @@ class Routes {
   static AdminReply RoleIs(const Report& report, node::Role role) {
     Json body = {{"role", ToString(report.status.role)},
                  {"verdict", report.status.verdict.Word()},
-                 {"protected", report.status.is_protected}};
-    if (!report.status.is_protected) body["why_unprotected"] = report.status.why_unprotected;
+                 {"protected", report.is_protected()},
+                 {"redundant", report.status.is_protected}};
+    if (report.is_unprotected()) body["why_unprotected"] = report.status.why_unprotected;
     return {report.status.role == role ? 200 : 503, body.dump()};
   }
 

@@ -52,6 +52,8 @@ struct AssociationStatus {
   Duration queue_age{};  // of the oldest send; see node::QueueAges
   // We have named some. The peer may be beyond a NAT, and has not shown that it can use ours.
   bool may_not_use_private_addresses = false;
+  bool is_peer_away = false;  // It has stopped answering both machines' probes.
+  bool is_internal = false;   // Both of its ends are this pair's.
 };
 
 }  // namespace hitless::sctp

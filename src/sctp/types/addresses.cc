@@ -82,6 +82,11 @@ std::optional<Side> SideOf(const Config& config, const IpAddress& address) {
   return std::nullopt;
 }
 
+bool IsOurs(const Config& config, const IpAddress& address) {
+  return SideOf(config, address) ||
+         absl::c_any_of(config.public_addresses, [&](const auto& each) { return each.second == address; });
+}
+
 bool IsWildcard(const IpAddress& address) {
   const ByteView bytes = address.bytes();
   return std::all_of(bytes.begin(), bytes.end(), [](uint8_t octet) { return octet == 0; });

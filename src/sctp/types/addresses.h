@@ -30,6 +30,8 @@ int CommonPrefixLength(const IpAddress& one, const IpAddress& other);
 
 // The side whose service address this is.
 std::optional<Side> SideOf(const Config& config, const IpAddress& address);
+// Whether it is a service address of either side, as the machines or as the peers see it.
+bool IsOurs(const Config& config, const IpAddress& address);
 
 bool IsPrivate(const IpAddress& address);  // RFC 1918
 bool IsIpv6LinkLocal(const IpAddress& address);

@@ -6,7 +6,7 @@ import os
 import re
 from time import sleep
 
-from rig import now
+from rig import is_redundant, now
 
 from .health import Health
 
@@ -160,7 +160,7 @@ class Script:
 
     def if_protected(self, *then):
         """A pair that says so must survive this as one failure, even if only one of its nodes can be asked."""
-        answers = {bool(status.get("protected")) for status in list(self.site.status.values()) if status}
+        answers = {is_redundant(status) for status in list(self.site.status.values()) if status}
         self.entry["protected_before_second"] = self.site.protected() or answers == {True}
         if self.entry["protected_before_second"]:
             self.then(*then)

@@ -5,6 +5,7 @@ import subprocess
 from typing import Callable
 
 from rig import Site, eventually
+from test_looking import metrics_of
 
 
 def start_with_an_exposed_peer(make_site: Callable[[], Site]) -> Site:
@@ -23,8 +24,8 @@ def test_a_partly_protected_pair_is_called_protected_nowhere(make_site: Callable
         for answer in answers:
             assert (answer["verdict"], answer["protected"], answer["redundant"]) == ("partly-protected", False, True)
             assert not answer.get("why_unprotected")
-        gauges = {"hitless_protected 0", "hitless_unprotected 0", "hitless_redundant 1"}
-        assert gauges <= set(gateway.get("/metrics")[1].splitlines())
+        metrics = metrics_of(gateway)
+        assert [metrics[f"hitless_{name}"] for name in ("protected", "unprotected", "redundant")] == [0, 0, 1]
 
 
 def test_the_fleet_roll_of_the_last_release_is_told_what_it_waits_for(make_site: Callable[[], Site]) -> None:

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "host/admin/callers.h"
+#include "host/admin/request.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/socket.h"
@@ -102,7 +103,7 @@ AdminServer::~AdminServer() = default;
 
 void AdminServer::AddQuery(const std::string& path, Handler handler) {
   const auto serve = [handler](const httplib::Request& request, httplib::Response& response) {
-    const bool is_earlier = request.get_header_value("User-Agent").starts_with("cpp-httplib/");
+    const bool is_earlier = request.get_header_value("User-Agent") == kAgentOfEarlierCommands;
     Answer(handler({request.params, request.body, is_earlier}), response);
   };
   router_->Get(path, serve);

@@ -15,8 +15,7 @@ class Callers;
 struct AdminRequest {
   std::multimap<std::string, std::string> parameters;
   std::string body;
-  // The commands of 2.0.1 give no name of their own, only that of their HTTP library.
-  bool is_from_earlier_command = false;
+  bool is_from_earlier_command = false;  // of version 2.0.1
 };
 
 struct AdminReply {

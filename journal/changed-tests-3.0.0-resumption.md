@@ -4,3 +4,21 @@
 | --- | --- | --- | --- |
 | `FounderThatHasForgottenToo.KnownBugUsesNoNameTwiceThoughItsClockWasReset`, now `BeginsAnotherLineageThoughItsClockWasReset` | Two founders that draw the same random numbers throughout begin different lineages. No program could pass that. | Two founders that draw the same number, which the test asserts, begin different lineages. | The collision that happens once in a million is still forced. Only the 64 bits of the incarnation differ. |
 | `sim.known_bug_admitted_standby_lacks_facts`, now `sim.admits_a_standby_by_the_frontier_of_the_note` | The seed fails. | The seed passes. | It is the same seed. |
+| `tests/sctp/probation_test.cc`, all of it, and the move of `hostile_peers` that resumed on probation | What an engine does on probation. | Deleted. | No engine is on probation any more. `AfterABoot.*` and `AfterARollback.*` demand that such a log is never served. |
+| `Sending.ThoseThatAreCalledNeverSentOnTheWordOfIcmpNeedAWitness`, now `ComeBackWhenIcmpEndsTheAssociation` | Five sends come back, and the engine asks for a witness. | Five sends come back. | The witness kept a put-back log from winning a comparison, and there is none. |
+| `AfterARestart.OfBothMachinesTheLogsAreComparedOnceNoEarlierPacketCanLive`, `OfOneProcessAndTheOtherMachineNothingIsProved` and `OfBothMachinesTheOnlyPeerCanShowThatTheLogIsOld`, now `AfterABoot.*` | A resumption on probation, which a peer can end. | No resumption at any moment, an alarm on each machine, and every message in both spools, whichever machines boot. | A reported restart with nothing lost is the new demand. |
+| `AfterARestart.OfBothProcessesNothingIsInDoubt`, `SecondResumption.KeepsTheProbation*` | A proved resumption sets no probation, and a second keeps it. | Deleted. | The state no longer exists. `OfBothProcessesNewSendsLeaveAtOnce` stays. |
+| `AfterARollbackWithoutABoot.*`, now `AfterARollback.*` | No put-back log is resumed after a crash. | The same, after a boot too. | It is stricter. |
+| `TwoDisks.KnownBugThatWereBothPutBackAreNotResumedAfterAPowerCut` | It fails. | It passes, and the spool is not exact. | It is the same history. |
+| `ForgetfulDisks.LeaveNoExactSpool`, `HaveWhatTheyForgotOfferingFlagged*` | What follows the resumption of two forgetful disks. | Deleted. | That resumption no longer happens. The row above takes over the first. |
+| `OneBadDisk.ThatIsFullHoldsUpNothing*`, `TwoDisks.ThatAreBothFull*`, `AreBothKeptByAStopOfBothMachines*` | After both machines boot, the resumed log has every message. | A cold start, and one of the two spools has every message. | The count is the same. |
+| `OneBadDisk.LosesTheComparisonAfterBothHaveDied`, now `IsPassedOverAfterBothProcessesHaveDied` and `LosesNothingAfterBothMachinesHaveBooted` | After a boot the sound disk's log is resumed. | The same after both processes have died. After a boot its spool has every message. | Both cases are now tested. |
+| `OptionalDisks.ThatAreBackAreResumedAgain` | A resumption after a boot. | A resumption after both processes have died. | It still shows that the waiver has ended. |
+| `SendBehindABacklog.IsNotCalledNeverSentWhileOnlyOneDiskWorks*`, now `IsCalledNeverSentThough*` | The send comes back as unknown. | It comes back as never sent. | That answer is true, as the next row shows. |
+| `SendBehindABacklog.IsCalledNeverSentByAPairWithoutItsArbiterOnceBothDisksHaveTheEnd`, now `ThatWasCalledNeverSentIsNotSentFromALogThatLacksTheEnd` | The notice waits for both disks. | It does not wait. With one disk late and the other put back, the lineage ends, and the association does not return. | It tests the harm that the wait prevented. |
+| `ResumedWal.*`, now `BadBlockInTheWal.SparesTheFragmentsOfAThousandAssociationsBehindIt` | Up to 32 MiB of orphaned fragments are kept and restated; a thousand associations were a known bug. | A salvage keeps those of a thousand. | Only a salvage still makes any. |
+| `WalOfAnEarlierVersion.IsResumed*`, `Pair.UpgradedLonePrimaryResumesOnlyTheWalThatTheRecordNames`, and in `test_stored.py` `test_wal_that_the_record_names_is_resumed` and `test_backup_is_spooled_though_the_record_names_it` | A WAL of 1.0.0 is resumed at the upgrade, unless it may be a backup. | Deleted. | `WalOfAnEarlierVersion.IsSpooledWhole` and `test_record_is_continued_after_a_boot` demand that it is spooled whole, for every archive. No date of a file is read any more. |
+| `Sends.OneThatAWalMayHaveForgotten*` | The same as now. | The same. | The trace of version 2's resumption is now planted by a fact. |
+| `Pair.NodeThatIsBackInAClusterWhichItGaveUpLearnsFromItsStandby` | A primary that slept for 45 s revives its lineage when its old store returns. Its mate then learns from it. | The primary is parted from its mate instead, and keeps its own store. The rest is the same. | The first step was the bug that `LongSilentMember.*` forbids. The test now also asserts that the first lineage is back. |
+| The simulator's `RestartBothAtOnce`, and the counts that `sim.keeps_every_sack_on_one_of_two_disks` must reach | Both logs are resumed, within 7 s of a power cut or 3 s of a crash. | After a crash, the same. After a power cut a new lineage serves within 3 s and two knocks, which is 6 s by default. | The ledger still judges every letter. |
+| The simulator's excuse "won a comparison", which `sim.notices_rollbacks` had to reach | A put-back log could be served, and then excused repeats and losses. | No primary ever serves a copy that lacks what was revealed. | The excuse is gone. |

@@ -174,8 +174,7 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   const Taking taking = service_.associations.TakingOf(outgoing.association, application_, outgoing.stream);
   const Sending sending =
       taking == Taking::kMayBeFull ? service_.associations.SendingOf(outgoing.association) : std::nullopt;
-  if (sending && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer &&
-      KnowsWholeQueues()) {
+  if (sending && sending->queued >= frame::kSendBufferSlack * sending->buffer && KnowsWholeQueues()) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
   if (IsSendMemoryFull(taking != Taking::kNo)) return Refusal{Fault::kOverrun, "the send memory is full"};

@@ -42,11 +42,8 @@ struct Context {
   uint64_t wal_tickets = 0;           // that this process has given out
   size_t disk_room = SIZE_MAX;        // at the latest trial of the disk
   size_t wal_room = SIZE_MAX;         // likewise, with what the WAL has taken already
-  pair::LogStamp mate_reached;        // its disk, as we last heard; this outlasts the process, in our own WAL
   size_t mates_disk_size = SIZE_MAX;  // likewise
   uint64_t wal_syncs = 0;
-  Instant booted_at = kLongAgo;
-  bool succeeds_version_one = false;  // The process before this one was of that version, and wrote the WAL.
   NoteKeeper revealed{membership, arbiter, watch, environment};
   LoadController load;
 };

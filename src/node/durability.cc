@@ -39,7 +39,6 @@ void Durability::OnMatesDisk(const link::OnDisk& report) {
   mates = {std::max(mates.holds, std::min(report.holds, log().latest())),
            report.is_sound,
            {report.wal_room, report.disk_size}};
-  if (mates.holds > inherited_) context_.mate_reached = {term_.epoch, mates.holds.value};
 }
 
 void Durability::MatchWalToRules() {
@@ -95,36 +94,10 @@ Wal::Relief Durability::relief() const {
 
 void Durability::TellMateOfDisk() {
   if (!mate_) return;
-  link::OnDisk report = local_.Report();
-  if (wal() && wal()->whole_through() > inherited_) report.synced = {term_.epoch, wal()->whole_through().value};
-  mate_->OnOwnDisk(report, /*whole=*/wal() && wal()->state() == WalState::kComplete);
-}
-
-bool Durability::MayBeCompared() const {
-  return wal() && context_.config.pair.wal_always && context_.arbiter.record()->standby;
-}
-
-bool Durability::lacks_witness() const {
-  return MayBeCompared() && context_.arbiter.lost() &&
-         !(MatesDiskWorksAndCounts() && wal()->is_whole() && wal()->keeps_up());
-}
-
-// A WAL that is put back can win a comparison with a late one, unless the record's mark forbids that. Logs are compared
-// only while the record names a standby.
-void Durability::SeekWitness() {
-  const LogIndex needed = local_.needs_witness();
-  const uint64_t mark = context_.arbiter.record()->wal.position;
-  const bool on_both = wal() && std::min(wal()->whole_through(), local_.mates_disk().holds) >= needed;
-  if (!wal() || mark >= needed.value || on_both || !MayBeCompared()) {
-    local_.OnWitnessed();
-    unwitnessed_from_ = {};
-  } else if (unwitnessed_from_ == LogIndex{}) {
-    unwitnessed_from_ = needed;
-  }
+  mate_->OnOwnDisk(local_.Report(), /*whole=*/wal() && wal()->state() == WalState::kComplete);
 }
 
 Instant Durability::EndTurn() {
-  SeekWitness();
   TellMateOfDisk();
   if (mate_) mate_->EndTurn(mate_gates());
   const size_t turn_bytes = local_.EndTurn(relief(), claim_ == Claim::kSole ? claimed_id_ : 0);
@@ -168,7 +141,6 @@ LogIndex Durability::Committed() const {
   if (rules().gating_mate()) committed = mate_gates() ? mate_->Holds() : LogIndex{};
   if (!wal() || rules().wal_waived()) return committed;
   committed = std::min(committed, on_disks_);
-  if (unwitnessed_from_ != LogIndex{}) committed = std::min(committed, LogIndex{unwitnessed_from_.value - 1});
   HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas,
                !wal()->follower().lacks_unreplicated() || wal()->Holds() < wal()->began_at());
   return committed;
@@ -185,7 +157,7 @@ void Durability::Describe(pair::Progress& progress) const {
   const bool is_slow_to_share =
       !wal()->is_whole() || wal()->delay() > context_.config.pair.slow_wal / kPatienceForShared;
   progress.wal = {
-      .position = OnFirstDisk().value,
+      .position = OnFirstDisk() > inherited_ ? OnFirstDisk().value : 0,
       .has_all_revealed = std::max(wal()->whole_through(), OnMatesDisk()) >= std::max(released_, inherited_),
       .failed = wal()->has_failed() && !MatesDiskWorksAndCounts(),
       .delay = unsynced_.empty() ? 0s : context_.watch.AwakeSince(unsynced_.front().ended_at),
@@ -193,8 +165,7 @@ void Durability::Describe(pair::Progress& progress) const {
       .may_be_sole = is_sole(),
       .hinders_mates_disk = claim_ == Claim::kEndingSole && MateCanShare() && is_slow_to_share,
       .moves_home = wal()->moves_home(),
-      .needs_relief = !wal()->keeps_up() && !context_.MateIsCurrent() && context_.config.pair.wal_always,
-      .awaits_mark = unwitnessed_from_ != LogIndex{} && on_disks_ >= local_.needs_witness()};
+      .needs_relief = !wal()->keeps_up() && !context_.MateIsCurrent() && context_.config.pair.wal_always};
 }
 
 Unreplicated Durability::unreplicated() const {

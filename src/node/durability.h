@@ -12,8 +12,7 @@ constexpr Duration kLongShut = 1s;
 // The primary's commit rule: output waits for both memories, and for one disk that *counts*.
 //
 // This machine's disk always counts. The mate's counts unless our WAL may end in `Sole`, under the id that the record
-// names. Such a WAL is resumed only if the machines' notes prove it: see pair/revealed.h. One that ends in `Shared` can
-// also win a comparison with the mate's. tests/model/disks.pml has these rules.
+// names. tests/model/disks.pml has these rules.
 //
 //          the mate's disk is away, and ours works
 //   shared ---------------------------------------> sole
@@ -46,8 +45,6 @@ class Durability {
 
   replication::LogIndex Committed() const;
   replication::LogIndex inherited() const { return inherited_; }
-  // Neither a second disk nor the record could show that a log without the next fact is old.
-  bool lacks_witness() const;
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
   bool is_sole() const { return claim_ != Claim::kShared; }
   // This machine's disk has all that was revealed, and will have all that is.
@@ -78,8 +75,6 @@ class Durability {
   void VoidWalIfItCannotMove();
   void TrackUnsynced(size_t turn_bytes);
   Instant WeighDisks();
-  bool MayBeCompared() const;
-  void SeekWitness();
   bool HasAllRevealed() const;
   bool MateHasSoundDisk() const { return mate_gates() && local_.mates_disk().is_sound; }
   bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk(); }
@@ -106,8 +101,7 @@ class Durability {
   uint64_t claimed_id_ = 0;
   replication::LogIndex claimed_at_;  // the index of the latest `Sole` or `Shared`
 
-  replication::LogIndex on_disks_;          // with the grace
-  replication::LogIndex unwitnessed_from_;  // zero if nothing waits for a witness
+  replication::LogIndex on_disks_;  // with the grace
   std::deque<Lead> leads_;
   std::deque<Unsynced> unsynced_;
   size_t unsynced_bytes_ = 0;

@@ -100,22 +100,14 @@ bool Follower::StepUrgent() {
   return true;
 }
 
-bool Follower::StepOrphans() {
-  if (!takes_all_orphans_) return false;
-  const bool is_first = snapshot_->orphans == 0;
-  const auto* const next = log_.replica().associations.orphans().NextToRestate(snapshot_->orphans);
-  if (next != nullptr) Restate(OrphansRestated{is_first, *next});
-  return next != nullptr;
-}
-
 void Follower::AdvanceSnapshot() {
   for (int step = 0; step < steps_per_turn_ && restated_ < feed_.pacer().allowance_for_images(); ++step) {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings() || restated_ >= feed_.snapshot_allowance()) return;
-    if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads() || StepOrphans()) continue;
+    if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
     if (log_.format() > kOldestFormat) Restate(FormatRaised{log_.format()});
     Restate(SnapshotEnded{{},
-                          log_.replica().associations.orphans().Newest(),
+                          {},
                           log_.replica().mailboxes.releases().Image(),
                           {},
                           {log_.replica().associations.accounts().ReplicatedCounters()}});

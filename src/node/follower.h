@@ -30,7 +30,6 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   // Meanwhile it restates only what a live fact needs.
   void PauseSnapshot(AwakeTime until) { paused_until_ = until; }
   // For a mate that could not read them.
-  void LeaveOutOlderOrphans() { takes_all_orphans_ = false; }
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
   // Called before a live fact is logged and applied.
@@ -73,7 +72,6 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
 
     sctp::Snapshot associations;
     mailbox::Snapshot mailboxes;
-    uint64_t orphans = 0;  // its cursor among those
   };
 
   // The snapshot's way in.
@@ -86,14 +84,12 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void Restate(const auto& fact);
   void AdvanceUrgent();
   bool StepUrgent();
-  bool StepOrphans();
   void AdvanceSnapshot();
   bool awaits_holdings() const { return holdings_ && !holdings_->complete(); }
 
   Log& log_;
   int steps_per_turn_;
   Signposts* signposts_;  // of a WAL
-  bool takes_all_orphans_ = true;
   replication::Feed feed_;
   std::optional<Unreplicated> urgent_;
   replication::Position urgent_end_;

@@ -12,9 +12,6 @@ void FollowerDisk::OnReport(const link::OnDisk& report) {
   local_.mates_disk() = {
       std::max(local_.mates_disk().holds, report.holds), report.is_sound, {report.wal_room, report.disk_size}};
   local_.log().OnReleased(report.released);
-  if (report.synced.epoch == report.epoch) context_.mate_reached = report.synced;
-  local_.OnWitnessed();
-  local_.DemandWitness(report.needs_witness);
 }
 
 void FollowerDisk::OnSaved(const link::Saved& saved) {
@@ -25,7 +22,7 @@ void FollowerDisk::OnSaved(const link::Saved& saved) {
 
 void FollowerDisk::OnApplied(Position position) {
   applied_ = position;
-  local_.SetComparable(has_report_ && primary_always_);
+  local_.SetResumable(has_report_ && primary_always_);
   if (saved_) return ReadSaved();
   // A primary with memory alone promises no disk, so a successor need not wait for one to have what it inherits.
   if (!primary_always_) local_.mates_disk() = {local_.log().latest()};
@@ -50,7 +47,7 @@ bool FollowerDisk::EndTurn() {
 std::optional<link::OnDisk> FollowerDisk::PollReport() {
   if (!has_report_) return std::nullopt;
   link::OnDisk report = local_.Report();
-  report.released = report.needs_witness = {};
+  report.released = {};
   return std::exchange(told_, report) == report ? std::nullopt : told_;
 }
 

@@ -114,17 +114,16 @@ struct Synced {
 struct OnDisk {
   static constexpr uint8_t kType = 11;
   Epoch epoch;
-  replication::LogIndex holds;          // Output may rely on the sender's disk for the log up to here.
-  bool is_sound = false;                // Its WAL is whole, and keeps up.
-  bool always = false;                  // `wal.always`
-  replication::LogIndex released;       // from the primary: every possible successor has the log up to here
-  replication::LogIndex needs_witness;  // likewise: see LocalLog::DemandWitness
-  pair::LogStamp synced;                // likewise: the last batch of its own epoch that a whole WAL has
-  uint64_t wal_room = UINT64_MAX;       // see DiskBudget; version 2.0.0 does not tell
-  uint64_t disk_size = UINT64_MAX;      // likewise
+  replication::LogIndex holds;      // Output may rely on the sender's disk for the log up to here.
+  bool is_sound = false;            // Its WAL is whole, and keeps up.
+  bool always = false;              // `wal.always`
+  replication::LogIndex released;   // from the primary: every possible successor has the log up to here
+  uint64_t wal_room = UINT64_MAX;   // see DiskBudget; version 2.0.0 does not tell
+  uint64_t disk_size = UINT64_MAX;  // likewise
   friend bool operator==(const OnDisk&, const OnDisk&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.epoch, self.holds, self.is_sound, self.always, self.released, self.needs_witness, Appended(self.synced),
+    std::pair<uint64_t, pair::LogStamp> unused;
+    visit(self.epoch, self.holds, self.is_sound, self.always, self.released, unused.first, Appended(unused.second),
           Appended(self.wal_room), Appended(self.disk_size));
   }
 };

@@ -7,10 +7,10 @@ LocalLog::LocalLog(Context& context, Replica& replica, const std::optional<WalEn
   if (recovered) context_.mates_disk_size = recovered->mates_disk_size;
 }
 
-// A primary of version 1 tells no index, so its batches are only counted. No other log can be compared with that.
+// A primary of version 1 tells no index, so its batches are only counted. No note can prove that log.
 bool LocalLog::Follow(const link::Facts& batch, EarlierCopies earlier) {
   has_index_ = batch.index != replication::LogIndex{};
-  comparable_ = comparable_ && has_index_;
+  resumable_ = resumable_ && has_index_;
   if (log_.Follow(batch.facts, has_index_ ? batch.index : log_.latest().next(), earlier)) return true;
   wal_.reset();
   return false;
@@ -22,21 +22,13 @@ void LocalLog::Lead(const pair::Record& term) {
   replica.lineage = term.lineage;
   replica.epoch = term.epoch;
   mates_disk_.holds = std::min(mates_disk_.holds, log_.latest());
-  needs_witness_ = std::min(needs_witness_, log_.latest());
   log_.BeginEpoch();
-  comparable_ = context_.config.pair.wal_always;
+  resumable_ = context_.config.pair.wal_always;
 }
 
-// Probation is set outside the log, so a WAL that was running cannot go on. The next segment tells Recovery to set it
-// again.
-void LocalLog::Resume(bool is_proved) {
+void LocalLog::Resume() {
   mates_disk_ = {};
-  std::optional<WalEnd> recovered = std::exchange(recovered_, std::nullopt);
-  if (!is_proved) {
-    log_.replica().associations.PutOnProbation();
-    log_.replica().associations.SkipForgottenIds(context_.environment);
-  }
-  if (recovered || !is_proved) wal_.emplace(context_, log_, recovered, /*begins_probation=*/!is_proved);
+  if (recovered_) wal_.emplace(context_, log_, std::exchange(recovered_, std::nullopt));
 }
 
 void LocalLog::EraseWal(Permit permit) {
@@ -48,7 +40,7 @@ size_t LocalLog::EndTurn(Wal::Relief relief, uint64_t sole) {
   log_.EndTurn();
   if (mates_disk_.room.at_most != SIZE_MAX) context_.mates_disk_size = mates_disk_.room.at_most;
   if (!wal_) return 0;
-  wal_->SetTerms(sole, comparable_);
+  wal_->SetSole(sole);
   relief.mates_disk_reached = std::min(mates_disk_.holds, log_.latest());
   return wal_->EndTurn(relief);
 }
@@ -59,7 +51,6 @@ link::OnDisk LocalLog::Report() const {
           .is_sound = wal_ && wal_->is_whole() && wal_->keeps_up(),
           .always = context_.config.pair.wal_always,
           .released = log_.released(),
-          .needs_witness = needs_witness_,
           .wal_room = context_.wal_room,
           .disk_size = context_.disk_size()};
 }

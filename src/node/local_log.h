@@ -24,16 +24,11 @@ class LocalLog {
   [[nodiscard]] bool Follow(const link::Facts& batch, EarlierCopies earlier);
   // The node becomes the primary of `term`.
   void Lead(const pair::Record& term);
-  // After Lead, if nobody has served this copy for a while. Unless it `is_proved`, it may lack its last moments.
-  void Resume(bool is_proved);
+  // After Lead, if nobody has served this copy for a while.
+  void Resume();
 
   // Whether the primary's output waits for a disk in this epoch, whatever happens to its standby.
-  void SetComparable(bool comparable) { comparable_ = comparable; }
-  // Nothing from `index` on is to be revealed until no single WAL that lacks it could be resumed. That holds once both
-  // disks have it, or the record's mark has passed it. A successor inherits the demand.
-  void DemandWitness(replication::LogIndex index) { needs_witness_ = std::max(needs_witness_, index); }
-  void OnWitnessed() { needs_witness_ = {}; }
-  replication::LogIndex needs_witness() const { return needs_witness_; }  // zero for nothing
+  void SetResumable(bool resumable) { resumable_ = resumable; }
   void StartWal() { wal_.emplace(context_, log_, std::nullopt); }
   void EraseWal(Permit permit);
   // Hands the turn's facts to the WAL, and returns their size. With `sole`, they say that only this disk counts.
@@ -52,7 +47,7 @@ class LocalLog {
   // Of the copy in memory, which has at least what the disk has.
   std::optional<pair::LogStamp> stamp() const;
   // The same, if that copy could be resumed.
-  std::optional<pair::LogStamp> reach() const { return comparable_ ? stamp() : std::nullopt; }
+  std::optional<pair::LogStamp> reach() const { return resumable_ ? stamp() : std::nullopt; }
 
  private:
   Context& context_;
@@ -61,8 +56,7 @@ class LocalLog {
   std::optional<Wal> wal_;
   MatesDisk mates_disk_;
   bool has_index_ = true;  // the primary's
-  bool comparable_ = false;
-  replication::LogIndex needs_witness_;
+  bool resumable_ = false;
 };
 
 }  // namespace hitless::node

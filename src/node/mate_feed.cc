@@ -27,8 +27,6 @@ MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Se
       epoch_(context.membership.term().epoch),
       session_(session) {
   if (in_sync) return;
-  const bool is_of_earlier_version = context.mate.node_status().latest_epoch == Epoch{};
-  if (is_of_earlier_version) follower_.LeaveOutOlderOrphans();
   follower_.BeginSnapshot(std::make_unique<Holdings>(log.replica(), context_.counters));
   ++context_.counters.catch_ups;
 }

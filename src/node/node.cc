@@ -37,8 +37,7 @@ void Node::FinishRecovery(Joining& joining) {
   std::vector<Recovery::Found> found = recovery->Finish(presumed);
   for (const uint64_t segment : recovery->damaged_segments()) context_.environment.PreserveWal(segment);
   if (found.empty()) return;
-  pair::Remains remains = found.back().remains;
-  if (!context_.succeeds_version_one) remains.of_version_one.reset();  // It may be a backup.
+  const pair::Remains remains = found.back().remains;
   auto current = found.end();
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 
@@ -53,7 +52,6 @@ void Node::FinishRecovery(Joining& joining) {
     for (std::unique_ptr<Replica>& copy : current->salvaged) kept_.Keep(std::move(copy));
   }
   local_ = std::make_unique<LocalLog>(context_, *replica_, found.back().end);
-  context_.mate_reached = remains.sharing.value_or(pair::Sharing{}).mate_reached;
   context_.membership.Inherit(remains, context_.revealed.note());
 }
 
@@ -345,11 +343,9 @@ pair::Progress Node::GatherProgress() const {
   progress.revealed = context_.revealed.note();
   progress.reach = local_->reach();
   progress.stamp = local_->stamp();
-  progress.sharing = {context_.mate_reached};
-  progress.is_quiet = context_.watch.now() >= context_.booted_at + sctp::kLongestPacketLife;
   progress.testimony = self_test_.testimony();
   progress.later_lineage_began = server_.later_lineage_began();
-  progress.proven_stale = server_.saw_later_state() || (primary() && primary()->engine().condemned());
+  progress.proven_stale = server_.saw_later_state();
   return progress;
 }
 

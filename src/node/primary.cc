@@ -37,7 +37,6 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
           .expects_leftovers = reason == kColdStart,
           .is_first = reason == kFirstStart,
           .has_predecessor = !inherits_nothing,
-          .from_wal = context.membership.has_resumed_unproved(),
           .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
           .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after,
@@ -52,10 +51,9 @@ Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
     : context_(context), term_(context.membership.term()), local_(local) {
   Replica& replica = log_.replica();
   const bool resumes = term_.reason == pair::Reason::kResumed;
-  const bool is_proved = resumes && !context_.membership.has_resumed_unproved();
-  if (is_proved) context_.revealed.OnResumed({replica.epoch, log_.latest().value});
+  if (resumes) context_.revealed.OnResumed({replica.epoch, log_.latest().value});
   local_.Lead(term_);
-  if (resumes) local_.Resume(is_proved);
+  if (resumes) local_.Resume();
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
@@ -72,7 +70,6 @@ Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
                   StartupFor(term_.reason, context_, legacy), &shards_);
   engine_->SetDealing(shards_.ShouldFork());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
-  engine_->SetMayBeRevived(durability_.lacks_witness());
   ingress_.emplace(context_, replica.associations, *engine_, egress_, std::move(legacy.packets),
                    [this] { ReportLoad(); });
 }
@@ -181,10 +178,8 @@ Instant Primary::FlushEngine() {
 
 Instant Primary::EndTurn() {
   HITLESS_ASSERT(!engine_->has_dealt());  // A commit and its sends are in one batch.
-  if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.MatchWalToRules();
   DropDismissedMate();
-  engine_->SetMayBeRevived(durability_.lacks_witness());
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
@@ -249,7 +244,6 @@ bool Primary::Release() {
 
 Primary::HandedOver Primary::HandOver() {
   HITLESS_ASSERT(!engine_->has_dealt());
-  if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.TellMateOfDisk();
   if (mate_) mate_->HandOver();
   HandedOver handed_over{session(), durability_.HandOver()};

@@ -26,8 +26,6 @@ void Recovery::Take(const replication::SegmentHeader& header) {
   has_header_ = true;
   latest_->salvaged.clear();  // The lineage has gone on without that torn write.
   Replica& replica = *latest_->replica;
-  // The segment's images carry the probation, but come too late for what is here already.
-  if (continues && header.name.epoch != replica.epoch && !header.is_proved) replica.associations.PutOnProbation();
   latest_->remains.lineage = replica.lineage = header.name.lineage;
   latest_->remains.epoch = replica.epoch = header.name.epoch;
 }
@@ -53,8 +51,6 @@ void Recovery::Take(const replication::WalBatch& batch) {
   found.remains.epoch = found.replica->epoch = batch.epoch;
   found.replica->mailboxes.StampCommits(batch.index.value);
   found.remains.reach = {batch.epoch, batch.index.value};
-  found.remains.sharing.reset();
-  if (batch.comparable) found.remains.sharing = {{batch.mate.epoch, batch.mate.index}, batch.sole != 0};
 }
 
 void Recovery::OnDamage() {
@@ -95,6 +91,7 @@ void Recovery::EndSalvage(bool is_corrupt) {
     salvage_->KeepOnlyMessages();
   }
   Keep(salvage_->ToCopy(is_corrupt ? applications_ : std::set<std::string>()));
+  if (index_behind_flaw_) latest_->salvaged.back()->mailboxes.StampCommits(*index_behind_flaw_);
   if (!may_lack_end_ && reader_->ends_with_batch_behind_flaw())
     latest_->salvaged.back()->loss_ends_at = index_behind_flaw_;
   if (!is_corrupt) latest_->salvaged.back()->loss_ends_at = 0;
@@ -160,7 +157,6 @@ std::vector<Recovery::Found> Recovery::Finish(const Lineage& presumed) {
   PassOverUnreliedOn();
   pair::Remains& remains = latest_->remains;
   remains.sound = latest_->replica->whole && !latest_->damaged;
-  if (remains.sound && !remains.reach) remains.of_version_one = {latest_->end.id, latest_->end.position.value};
   if (!remains.sound) remains.reach.reset();
   if (!latest_->replica->whole) {
     log_.Write(Severity::kAlarm, "wal_incomplete", "The WAL's snapshot is not whole, so it cannot be resumed.");

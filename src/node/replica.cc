@@ -26,7 +26,7 @@ void Replica::ExpectNext(ByteView facts) const {
 }
 
 size_t Replica::standing_bytes() const {
-  size_t bytes = mailboxes.table_bytes() + associations.orphans().bytes();
+  size_t bytes = mailboxes.table_bytes();
   for (const auto& [name, mailbox] : mailboxes.mailboxes()) bytes += mailbox.checkpoints().bytes();
   return bytes;
 }

@@ -12,7 +12,7 @@ namespace hitless::node {
 struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
   std::vector<spool::WalReach> resumptions;           // Only version 1 fills it.
-  std::vector<sctp::Orphans::OfAssociation> orphans;  // the newest
+  std::vector<sctp::Orphans::OfAssociation> orphans;  // Only version 2 fills it.
   mailbox::ReleasesImage releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
   std::vector<sctp::NamedCounters> named_counters;  // only read
   sctp::PeersCounted counters;
@@ -37,7 +37,7 @@ struct ReleasesRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.releases, Appended(self.releases.pieces)); }
 };
 
-// Some that the end of its snapshot has no room for. Version 2.0.0 cannot read it.
+// Some that the end of its snapshot has no room for. Only version 2.0.1 writes it.
 struct OrphansRestated {
   static constexpr uint8_t kType = 140;
   bool is_first = false;  // of that snapshot

@@ -217,14 +217,16 @@ std::unique_ptr<Replica> Salvage::ToCopy(const std::set<std::string>& applicatio
     std::ignore =
         copy->mailboxes.Apply(mailbox::ReleasePieceRestated{serial, piece.application, piece.awaits, *piece.names});
 
-  sctp::Orphans fragments;
+  sctp::Orphans all;
   for (auto& [id, association] : associations_) {
     AssembleStranded(id);
     Deposit(id, association, consumed[association.application], copy->mailboxes);
-    if (association.info && !association.held.empty())
-      fragments.Add(association.application, *association.info, association.held);
+    if (!association.info || association.held.empty()) continue;
+    sctp::Orphans::OfAssociation orphans{association.application, *association.info};
+    for (const auto& [tsn, chunk] : association.held.chunks()) orphans.fragments.push_back({tsn, chunk});
+    all.Add(std::move(orphans));
   }
-  copy->associations.RestateOrphans(std::move(fragments));
+  copy->associations.RestateOrphans(std::move(all));
   return copy;
 }
 

@@ -45,7 +45,7 @@ class Wal {
   };
 
   // With `recovered`, it continues the chain that the log's state was read from.
-  Wal(Context& context, Log& log, const std::optional<WalEnd>& recovered, bool begins_probation = false);
+  Wal(Context& context, Log& log, const std::optional<WalEnd>& recovered);
 
   // The only way in which segments leave the disk.
   static void Remove(Context& context, uint64_t first, uint64_t end, Permit) {
@@ -56,7 +56,7 @@ class Wal {
   }
 
   // For the batches from now on: see replication::WalBatch.
-  void SetTerms(uint64_t sole, bool comparable) { sole_ = sole, comparable_ = comparable; }
+  void SetSole(uint64_t sole) { sole_ = sole; }
   // Something else keeps what the log had when this chain began. So from its next batch on, the chain counts although
   // it is still filling. That batch says so, which forbids the resumption of any shorter log.
   void RelyOnFilling();
@@ -150,10 +150,8 @@ class Wal {
 
   Context& context_;
   Log& log_;
-  bool begins_probation_;  // until its first segment has said so
   Phase phase_ = Phase::kFilling;
   uint64_t sole_ = 0;
-  bool comparable_ = false;
   Signposts signposts_{log_.replica()};
   std::optional<Follower> follower_;
   std::deque<Pending> pending_;

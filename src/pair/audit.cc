@@ -96,10 +96,6 @@ void Audit::CheckSwap(const Record& next) const {
 }
 
 void Audit::CheckResumption() const {
-  if (const std::optional<WalMark> mark = node_.remains()->of_version_one) {
-    HITLESS_RULE(OnlyTheNamedWalIsResumed, context_.config.single || mark->Reaches(record().wal));
-    return;
-  }
   const Vote ours = node_.node_status().vote.value();
   const bool is_alone = ours.revealed.self == record().primary.incarnation && ours.revealed.was_alone();
   const std::optional<Vote> mates = is_alone ? Vote{} : context_.mate.node_status().vote;
@@ -107,11 +103,8 @@ void Audit::CheckResumption() const {
   HITLESS_RULE(ResumedLogHasAllThatWasRevealed, ours.reach >= std::max(ours.revealed.stamp, mates->revealed.stamp));
   const bool was_ours = context_.config.single || record().primary.side == context_.config.side;
   const Revealed &last = (was_ours ? ours : *mates).revealed, &other = (was_ours ? *mates : ours).revealed;
-  const bool is_proved = last.self == record().primary.incarnation && last.mate == other.self;
-  if (is_proved && last.home == record().home()) return;
-  HITLESS_RULE(WalIsResumedOnlyAtHome, node_.remains()->home == record().home() || node_.remains()->home == 0);
-  HITLESS_RULE(ComparisonNeedsBothVotes, mates->reach.has_value());
-  HITLESS_RULE(OnlyTheHighestStampIsResumed, ours.reach >= mates->reach);
+  HITLESS_RULE(ResumptionNeedsBothNotes, last.self == record().primary.incarnation && last.mate == other.self);
+  HITLESS_RULE(WalIsResumedOnlyAtHome, last.home == record().home());
 }
 
 void Audit::CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) const {

@@ -109,6 +109,7 @@ struct NodeStatus {
            self.samples, self.processor, self.overdrawn, self.asks_for_loan, self.grants_loan, self.latest_epoch,
            fitness.applications.roster, fitness.applications.listed, self.exposed_associations, fitness.digests.others);
     // Version 2.0.1 ends here.
+    if (self.reading.record) append(self.reading.record->lineage.id);
   }
 };
 

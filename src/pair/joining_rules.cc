@@ -15,11 +15,6 @@ bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
   return record.standby && !mate.HasOutlived(record.standby->incarnation) && !mate.HasPromisedOn(record);
 }
 
-struct Choice {
-  Side side;
-  Prospect prospect;
-};
-
 bool IsOfLastPrimary(const Revealed& note, const Record& record) {
   return note.lineage == record.lineage && note.self == record.primary.incarnation && note.home == record.home();
 }
@@ -28,27 +23,14 @@ bool Reaches(const Vote& copy, const Vote& other) {
   return copy.reach >= std::max(copy.revealed.stamp, other.revealed.stamp);
 }
 
-// Whether `winner` has all that was revealed, by what the two disks say. A disk that is behind what the other knew of
-// it was put back, and may have had more than either has now. An empty one says nothing.
-bool Outranks(const Vote& winner, const Vote& other, const Record& record) {
-  if (!winner.sharing || !other.sharing || winner.sharing->is_sole || !record.standby) return false;
-  const bool both_are_honest =
-      other.reach >= winner.sharing->mate_reached && winner.reach >= other.sharing->mate_reached;
-  return both_are_honest && winner.reach >= other.reach && Reaches(winner, other) &&
-         winner.reach->index >= record.wal.position;
-}
-
-// Whose copy is resumed: that of the last primary's machine, for choice.
-std::optional<Choice> Choose(const Vote& primarys, const Vote& mates, const Record& record) {
-  const bool is_proved = IsOfLastPrimary(primarys.revealed, record) && primarys.revealed.mate == mates.revealed.self;
-  const auto suffices = [&](const Vote& copy, const Vote& other) {
-    return is_proved ? Reaches(copy, other) : Outranks(copy, other, record);
-  };
-  const Prospect prospect = is_proved ? Prospect::kResume : Prospect::kResumeOnProbation;
-  if (suffices(primarys, mates)) return Choice{record.primary.side, prospect};
+// Whose copy is resumed: that of the last primary's machine, for choice. The notes must be those of that primary and of
+// the mate which it names.
+std::optional<Side> Choose(const Vote& primarys, const Vote& mates, const Record& record) {
+  if (!IsOfLastPrimary(primarys.revealed, record) || primarys.revealed.mate != mates.revealed.self) return std::nullopt;
+  if (Reaches(primarys, mates)) return record.primary.side;
   // The note of a primary that was alone would not show that anybody has gone on without it.
-  if (IsOfLastPrimary(primarys.revealed, record) && primarys.revealed.was_alone()) return std::nullopt;
-  return suffices(mates, primarys) ? std::optional(Choice{Other(record.primary.side), prospect}) : std::nullopt;
+  if (primarys.revealed.was_alone() || !Reaches(mates, primarys)) return std::nullopt;
+  return Other(record.primary.side);
 }
 
 // After the record's primary has stopped serving. Nothing if this node has no part in a resumption.
@@ -63,27 +45,15 @@ std::optional<Prospect> WeighResumption(const Config& config, const Arbiter& arb
     if (!was_long_away || VoteOfMate(arbiter, mate)) return Prospect::kResume;
   }
   const bool may_prove = was_primary || ours.revealed.mate == record.primary.incarnation;
-  if (config.single || !(may_prove || (ours.sharing && record.standby))) return std::nullopt;
+  if (config.single || !may_prove) return std::nullopt;
 
-  std::optional<Choice> chosen;
+  std::optional<Side> chosen;
   if (const std::optional<Vote> theirs = VoteOfMate(arbiter, mate))
     chosen = record.primary.side == config.side ? Choose(ours, *theirs, record) : Choose(*theirs, ours, record);
+  if (chosen) return chosen == config.side ? Prospect::kResume : Prospect::kWait;
   const NodeStatus& said = mate.node_status();
-  // A send that a put-back log has forgotten would take the TSN of a new one.
-  if (chosen && chosen->prospect == Prospect::kResumeOnProbation && !(ours.is_quiet && said.vote->is_quiet))
-    return Prospect::kWait;
-  if (chosen) return chosen->side == config.side ? chosen->prospect : Prospect::kWait;
   const bool has_spoken = mate.alive() && said.role == Role::kJoining && said.reading == arbiter.reading();
   return !has_spoken && joining_for < mate.cold_start_after() ? std::optional(Prospect::kWait) : std::nullopt;
-}
-
-// Version 1 left no note. So the process that follows one of that version resumes its WAL as it would have itself,
-// unless this version has gone on from it.
-bool NamesWalOfVersionOne(const Config& config, const Record& record, const Remains& remains, const Revealed& note) {
-  if (!remains.of_version_one || !remains.sound || (note.lineage == remains.lineage && note.epoch > remains.epoch))
-    return false;
-  if (config.single) return remains.home == record.home();
-  return record.primary.side == config.side && IsAtHome(remains, record) && remains.of_version_one->Reaches(record.wal);
 }
 
 // Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.
@@ -124,19 +94,12 @@ bool IsLastWholeState(const Remains& remains, const Record& record) {
   return HadNoSuccessor(remains, record) && !remains.from_wal;
 }
 
-std::optional<Vote> VoteOf(const Config& config, const Progress& progress, const std::optional<Remains>& remains,
-                           const Record& record) {
+std::optional<Vote> VoteOf(const Progress& progress, const std::optional<Remains>& remains, const Record& record) {
   const bool has_note = progress.revealed.lineage == record.lineage;
   const bool has_copy =
       remains && remains->reach && remains->lineage == record.lineage && remains->epoch <= record.epoch;
   if (!(has_note || has_copy) || record.reason == Reason::kEnded) return std::nullopt;
-  // A primary with memory alone may have revealed what no disk has, and left no log of its epoch that would say so.
-  const bool is_comparable =
-      has_copy && IsAtHome(*remains, record) && (config.wal_always || remains->reach->epoch == record.epoch);
-  return Vote{.revealed = has_note ? progress.revealed : Revealed{},
-              .reach = has_copy ? remains->reach : std::nullopt,
-              .sharing = is_comparable ? remains->sharing : std::nullopt,
-              .is_quiet = progress.is_quiet};
+  return Vote{.revealed = has_note ? progress.revealed : Revealed{}, .reach = has_copy ? remains->reach : std::nullopt};
 }
 
 std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate) {
@@ -160,10 +123,7 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
       return mate.node_status().role == Role::kPrimary && heard_since ? Prospect::kFollow : Prospect::kWait;
     }
     if (!confirmed) return Prospect::kWait;
-    if (remains && NamesWalOfVersionOne(config, *record, *remains, progress.revealed))
-      return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait
-                                                                          : Prospect::kResumeOnProbation;
-    if (const std::optional<Vote> ours = VoteOf(config, progress, remains, *record)) {
+    if (const std::optional<Vote> ours = VoteOf(progress, remains, *record)) {
       if (const auto prospect = WeighResumption(config, arbiter, mate, *ours, joined_at, joining_for)) return *prospect;
     }
   }

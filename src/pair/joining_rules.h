@@ -9,12 +9,11 @@ namespace hitless::pair {
 // What a node without a say should do next.
 enum class Prospect {
   kWait,
-  kFollow,             // the mate is primary
-  kResume,             // our copy is proved to have all that was revealed
-  kResumeOnProbation,  // our copy is the best that there is, but nothing proves it
-  kEnd,                // nobody is known to be able to continue the lineage: see to it that nobody does
-  kSpool,              // the lineage of what we hold has ended
-  kFound,              // nobody has any state: begin a lineage
+  kFollow,  // the mate is primary
+  kResume,  // our copy is proved to have all that was revealed
+  kEnd,     // nobody is known to be able to continue the lineage: see to it that nobody does
+  kSpool,   // the lineage of what we hold has ended
+  kFound,   // nobody has any state: begin a lineage
 };
 
 // Whether nobody went on from `remains` before their lineage ended, so that every commit in them holds.
@@ -23,8 +22,7 @@ bool HadNoSuccessor(const Remains& remains, const Record& record);
 bool IsLastWholeState(const Remains& remains, const Record& record);
 
 // What a joining node tells its mate, with that record. Nothing if it knows nothing of the lineage.
-std::optional<Vote> VoteOf(const Config& config, const Progress& progress, const std::optional<Remains>& remains,
-                           const Record& record);
+std::optional<Vote> VoteOf(const Progress& progress, const std::optional<Remains>& remains, const Record& record);
 // That of a mate whose process is not the record's primary. It holds for one record.
 std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate);
 

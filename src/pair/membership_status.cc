@@ -94,25 +94,24 @@ std::optional<std::string> Membership::WhyFollowerIsOutOfSync(bool linked) const
 }
 
 NodeStatus Membership::node_status() const {
-  return {
-      .member = self(),
-      .machine = context_.config.machine,
-      .role = role(),
-      .reading = context_.arbiter.reading(),
-      .hears = {context_.mate.Hears(Network::kLink), context_.mate.Hears(Network::kManagement)},
-      .lease = GrantsLease() ? context_.mate.lease_to_grant() : 0s,
-      .arbiter_lost = context_.arbiter.lost(),
-      .arbiter_was_reset = context_.arbiter.after_reset().has_value(),
-      .failsafe_on = in_failsafe_mode() ? record()->edition() : failsafe_.on(),
-      .stuck = primary() && primary()->stuck(),
-      .lacks_peers = primary() && witnesses_.fail_us() && witnesses_.lacks_peers(),
-      .speaks = fence() > context_.watch.now(),
-      .log_avoids = primary() ? primary()->log_avoids() : std::nullopt,
-      .failsafe_through = failsafe_.through(),
-      .doubts_standby = primary() && primary()->doubts_standby(),
-      .other_store = arbiter_move_.other_store(),
-      .vote = joining() && record() ? VoteOf(context_.config, progress_, joining()->remains, *record()) : std::nullopt,
-      .latest_epoch = successors_.latest_epoch()};
+  return {.member = self(),
+          .machine = context_.config.machine,
+          .role = role(),
+          .reading = context_.arbiter.reading(),
+          .hears = {context_.mate.Hears(Network::kLink), context_.mate.Hears(Network::kManagement)},
+          .lease = GrantsLease() ? context_.mate.lease_to_grant() : 0s,
+          .arbiter_lost = context_.arbiter.lost(),
+          .arbiter_was_reset = context_.arbiter.after_reset().has_value(),
+          .failsafe_on = in_failsafe_mode() ? record()->edition() : failsafe_.on(),
+          .stuck = primary() && primary()->stuck(),
+          .lacks_peers = primary() && witnesses_.fail_us() && witnesses_.lacks_peers(),
+          .speaks = fence() > context_.watch.now(),
+          .log_avoids = primary() ? primary()->log_avoids() : std::nullopt,
+          .failsafe_through = failsafe_.through(),
+          .doubts_standby = primary() && primary()->doubts_standby(),
+          .other_store = arbiter_move_.other_store(),
+          .vote = joining() && record() ? VoteOf(progress_, joining()->remains, *record()) : std::nullopt,
+          .latest_epoch = successors_.latest_epoch()};
 }
 
 Instant Membership::deadline() const {

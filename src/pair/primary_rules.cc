@@ -70,9 +70,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
     return;
   }
   // Even the same record again settles an admission that may be on its way.
-  const bool mark_is_due = progress.wal && progress.wal->awaits_mark &&
-                           progress.wal->position > record().wal.position && !context_.arbiter.lost();
-  if (desired == record() && !mate_in_doubt() && !IsRenewalDue(progress) && !mark_is_due) return;
+  if (desired == record() && !mate_in_doubt() && !IsRenewalDue(progress)) return;
   if (has_standby() && !desired.standby && !witnesses_.allow_acting()) return;
   // With the arbiter away, a swap that names the standby would only end failsafe mode.
   if (desired.standby && context_.arbiter.lost()) return;
@@ -81,7 +79,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
 }
 
 // Any later record ends the standby's failsafe mode. A lone primary's also tells the mate that it lives, and
-// marks every shorter copy of the WAL as old. And it answers a knock. A pair at rest has nothing to write.
+// how far its log has got. And it answers a knock. A pair at rest has nothing to write.
 bool PrimaryRules::IsRenewalDue(const Progress& progress) const {
   if (context_.arbiter.lost()) return false;
   const bool renews_routinely = !has_standby() || (wal() && wal_.Mark(progress.wal) != record().wal.position);

@@ -49,6 +49,8 @@ class PrimaryRules {
   bool accepts_follower() const { return !gating_mate() && gating_.candidacy().open(); }
   std::optional<Network> log_avoids() const { return detour_.avoided(); }
 
+  // It is about to swap out a standby that has not promised to stay one.
+  bool would_drop_standby() const { return has_standby() && mate_in_doubt() && !context_.arbiter.lost(); }
   // Output has long been waiting for a follower that this node wants to drop, and cannot.
   bool stuck() const;
   // The arbiter has been reset, and this node can never show that it is still the primary.

@@ -29,7 +29,7 @@ struct FollowerProgress {
 
 // Of the disks that count, taken together.
 struct WalProgress {
-  uint64_t position = 0;         // One of them has the log up to here.
+  uint64_t position = 0;         // One of them has the log up to here. Zero until that is in this epoch.
   bool has_all_revealed = true;  // in a whole WAL
   bool failed = false;           // all of them
   Duration delay{};              // of the oldest turn that none has
@@ -39,7 +39,6 @@ struct WalProgress {
   bool hinders_mates_disk = false;
   bool moves_home = false;    // This machine's disk does not yet say that the record has been restored.
   bool needs_relief = false;  // This machine's disk is bad, and that of a standby of version 1 counts only as primary.
-  bool awaits_mark = false;   // Output waits for the record's mark to reach `position`.
 };
 
 // What the node has lately heard of the world beyond its mate.
@@ -59,13 +58,11 @@ struct Progress {
   std::optional<WalProgress> wal;            // of a primary
   Revealed revealed;                         // this machine's note
   std::optional<LogStamp> reach;             // of the copy in memory, if that is whole
-  std::optional<Sharing> sharing;            // likewise
   std::optional<LogStamp> stamp;             // likewise, and with memory alone too
-  bool is_quiet = true;                      // see Vote
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied facts of the present epoch
-  bool proven_stale = false;                 // an application or a peer has seen more than this state holds, or its end
+  bool proven_stale = false;                 // an application has seen more than this state holds, or its end
   Epoch later_lineage_began;                 // if an application has proved that one has; zero otherwise
 };
 
@@ -77,8 +74,6 @@ struct Remains {
   bool sound = false;             // it has all that its epoch's primary revealed, as far as the node can tell
   uint64_t home = 0;              // of the record under which it was last written; zero if that is not known
   std::optional<LogStamp> reach;  // if it is whole, and can be held against a note
-  std::optional<Sharing> sharing;
-  std::optional<WalMark> of_version_one;  // in place of those two, for a whole WAL that version 1 has just written
 };
 
 }  // namespace hitless::pair

@@ -4,12 +4,9 @@
 #include "pair/record.h"
 
 // A disk cannot show that it is the latest: one that was put back, or that lied about a sync, looks like one whose
-// machine died a moment earlier. So a log is resumed only on evidence from outside it. tests/model/disks.pml has both
-// kinds.
-//
-// - The machines' notes *prove* it, and the resumption is as exact as a takeover.
-// - A boot has taken a note, but both machines wrote the log to the end, and *compare* their copies. One disk may have
-//   been late, so that is no proof, and the associations are on probation.
+// machine died a moment earlier. So a log is resumed only on evidence from outside it: the notes of the last primary
+// and of the mate that it names. With those, a resumption is as exact as a takeover. A boot takes a note, and the
+// lineage then ends. tests/model/notes.pml has these rules.
 namespace hitless::pair {
 
 // The note that a node keeps up to date for its next process. The host keeps it in memory that outlasts the process,
@@ -31,24 +28,16 @@ struct Revealed {
   }
 };
 
-// What a copy says of itself, if the primary revealed only what one of the two disks had.
-struct Sharing {
-  LogStamp mate_reached;  // The mate's disk was known to have this much. If it has less now, it was put back.
-  bool is_sole = false;   // The mate's disk did not count at the end.
-
-  friend bool operator==(const Sharing&, const Sharing&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.mate_reached, self.is_sole); }
-};
-
 // What a node tells its mate when neither serves.
 struct Vote {
   Revealed revealed;
   std::optional<LogStamp> reach;  // of its copy, if that is whole
-  std::optional<Sharing> sharing;
-  bool is_quiet = false;  // Nothing that the machine sent before its boot can still be in the network.
 
   friend bool operator==(const Vote&, const Vote&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.revealed, self.reach, self.sharing, self.is_quiet); }
+  static void Fields(auto& self, auto&& visit) {
+    std::pair<std::optional<std::array<uint8_t, 13>>, bool> unused;
+    visit(self.revealed, self.reach, unused.first, unused.second);
+  }
 };
 
 }  // namespace hitless::pair

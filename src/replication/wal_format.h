@@ -31,20 +31,11 @@ struct SegmentHeader {
   static constexpr uint8_t kType = 1;
   uint32_t version = kWalVersion;
   WalName name;
-  Position after;          // the position before the segment's first batch
-  bool is_proved = false;  // Otherwise, if it begins an epoch, the associations before it are on probation.
+  Position after;         // the position before the segment's first batch
+  bool is_proved = true;  // Only version 2 reads it.
   static void Fields(auto& self, auto&& visit) {
     visit(self.version, self.name, self.after, Appended(self.is_proved), Appended(self.name.lineage.id));
   }
-};
-
-// How far the other machine's disk was known to reach.
-struct MatesReach {
-  Epoch epoch;
-  uint64_t wal = 0;  // unused
-  uint64_t index = 0;
-
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.wal, self.index); }
 };
 
 struct WalBatch {
@@ -61,9 +52,7 @@ struct WalBatch {
   LogIndex index;
   // `Sole`: the record's id, if nothing later was revealed that this WAL lacks. Zero is `Shared`.
   uint64_t sole = 0;
-  bool comparable = false;  // The primary of that epoch revealed only what one of the two disks had.
-  bool relied_on = false;   // Output may have relied on this batch, even if no snapshot before it is whole.
-  MatesReach mate;
+  bool relied_on = false;  // Output may have relied on this batch, even if no snapshot before it is whole.
 
   // For a reader that has lost the header, or other batches: see node/signposts.h. Version 2.0.0 has neither.
   Lineage lineage;
@@ -76,9 +65,11 @@ struct WalBatch {
     FieldsAfterFacts(self, visit);
   }
   static void FieldsAfterFacts(auto& self, auto&& visit) {
-    visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(self.sole),
-          Appended(self.comparable), Appended(self.relied_on), Appended(self.mate), Appended(self.lineage),
-          Appended(self.signposts), Appended(self.mates_disk_size));
+    bool flag = false;  // These two are unused.
+    std::array<uint8_t, 20> stamp{};
+    visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(self.sole), Appended(flag),
+          Appended(self.relied_on), Appended(stamp), Appended(self.lineage), Appended(self.signposts),
+          Appended(self.mates_disk_size));
   }
 };
 

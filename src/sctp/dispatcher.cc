@@ -84,8 +84,7 @@ void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
                                                         : header.tag == tcb->identity.peer_tag;
   // A NAT that has seen the handshake end rejects the answer to a late INIT, and still passes the association.
   if (!genuine || wire::SeemsToBeginWith(ChunkType::kInitAck, packet)) return;
-  OnRejected(*tcb, quoted.route,
-             {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP", .by_icmp = true});
+  OnRejected(*tcb, quoted.route, {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP"});
 }
 
 // RFC 9260 would end the association, whichever path the rejection is for. See Paths::OnRejected.

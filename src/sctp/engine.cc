@@ -184,15 +184,9 @@ Duration Engine::work() const {
   return work;
 }
 
-bool Engine::condemned() const { return parts_->common.condemned; }
-
 void Engine::SetFollowersAreCurrent(bool are_current) { parts_->common.followers_are_current = are_current; }
 
 void Engine::SetHasStandby(bool has_standby) { parts_->common.has_standby = has_standby; }
-
-void Engine::SetMayBeRevived(bool may) { parts_->common.may_be_revived = may; }
-
-bool Engine::PollIrrevocableEnd() { return std::exchange(parts_->common.has_irrevocable_end, false); }
 
 void Engine::SetMateServes(Instant now, bool serves) {
   Common& common = parts_->common;

@@ -91,16 +91,8 @@ class Engine {
   void SetHasStandby(bool has_standby);
   // Whether every follower can read the facts that version 1 lacks.
   void SetFollowersAreCurrent(bool are_current);
-  // Whether a log that lacks the end of an association might be resumed, with no way to prevent that.
-  void SetMayBeRevived(bool may);
-  // Whether sends have been called never sent since the last call, of an association whose peer may never hear of its
-  // end. A log that lacks that end would still send them.
-  bool PollIrrevocableEnd();
   // No later lineage can begin before then. From then on a dial must not restart what a peer already has.
   void SetUnrivalledUntil(Instant until);
-
-  // A peer has shown that the store came from a WAL that had lost its end. Nothing in it can be vouched for.
-  bool condemned() const;
 
   std::vector<AssociationStatus> Describe(AssociationId after, size_t limit) const;
 

@@ -193,6 +193,12 @@ TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   EXPECT_EQ(application.Send(id, "after"), Status::kNoAssociation);
 }
 
+// Without proof. A lineage that is rolled from that version keeps the trace.
+void ResumeAsVersionTwo(sctp::Store& store) {
+  const AssociationId next = store.next_id() + 1000;
+  ASSERT_TRUE(store.Apply(sctp::Founded{store.secret(), next, next}));
+}
+
 TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();
@@ -200,8 +206,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   a().from_wal = true;
   a().Withdraw(now);
   a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
-  SeededRandom random(1);
-  a().replica->associations.SkipForgottenIds(random);
+  ResumeAsVersionTwo(a().replica->associations);
   a().End(id);
   application.Send(id, "repeated");
   Run(100ms);
@@ -212,8 +217,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSentByASuccessor) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();
   application.Receive();
-  SeededRandom random(1);
-  a().replica->associations.SkipForgottenIds(random);
+  ResumeAsVersionTwo(a().replica->associations);
   a().End(id);
   Replica standby;
   Snapshot mailboxes(a().replica->mailboxes, standby);

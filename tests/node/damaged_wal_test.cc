@@ -127,47 +127,16 @@ TEST(BadBlockInTheWal, ForgetsNoReleaseBehindIt) {
   EXPECT_TRUE(spool::HasMark(salvage.ToCopy({"echo"})->mailboxes.releases(), {.application = "echo"}, {7}));
 }
 
-// journal/bug-message-split-by-old-wal.md
-size_t AssociationsWithFragmentsKept(uint64_t ended) {
-  sctp::ReassemblyQueue held;
-  held.Hold({1}, {.payload = Payload(Bytes(60'000)), .beginning = true});
-  sctp::Orphans orphans;
-  for (uint64_t id = 1; id <= ended; ++id) orphans.Add("echo", {.id = {id}}, held);
-  return orphans.all().size();
-}
-
-TEST(ResumedWal, KeepsTheFragmentsOfEveryAssociation) { EXPECT_EQ(AssociationsWithFragmentsKept(100), 100U); }
-
-// Fails with: the oldest fragments are dropped
-TEST(ResumedWal, KnownBugKeepsTheFragmentsOfAThousandAssociations) {
-  EXPECT_EQ(AssociationsWithFragmentsKept(1000), 1000U) << "the oldest fragments are dropped";
-}
-
-TEST(ResumedWal, HasItsFragmentsRestatedALittleAtATimeAndOnlyTheNewestToAnEarlierVersion) {
-  sctp::ReassemblyQueue held;
-  for (uint64_t tsn = 1; tsn <= 50; ++tsn) held.Hold({tsn}, {.payload = Payload(Bytes(60'000)), .beginning = true});
-  sctp::Orphans orphans;
-  for (uint64_t id = 1; id <= 5; ++id) orphans.Add("echo", {.id = {id}}, held);
-  Replica primary;
-  ASSERT_TRUE(primary.associations.Apply(sctp::Founded{.next_id = {9}}));
-  primary.associations.RestateOrphans(orphans);
-  const auto fragments_after_snapshot = [&](Replica& copy, bool is_earlier) {
-    Log log(primary);
-    Follower follower(log, {});
-    if (is_earlier) follower.LeaveOutOlderOrphans();
-    follower.BeginSnapshot();
-    for (AwakeTime now; !follower.has_snapshot(); now += 1ms) {
-      const replication::Batch* const batch = follower.Seal(now);
-      EXPECT_TRUE(batch == nullptr || (batch->facts.size() < 5 * kMiB && copy.Apply(batch->facts.Flat())));
-      EXPECT_TRUE(follower.feed().OnAcknowledged(follower.feed().sealed(), now));
-    }
-    size_t count = 0;
-    for (const auto& each : copy.associations.orphans().all()) count += each.fragments.size();
-    return count;
-  };
-  Replica copy;
-  EXPECT_EQ(fragments_after_snapshot(copy, /*is_earlier=*/true), 16U);
-  for (int round = 0; round < 2; ++round) EXPECT_EQ(fragments_after_snapshot(copy, /*is_earlier=*/false), 250U);
+TEST(BadBlockInTheWal, SparesTheFragmentsOfAThousandAssociationsBehindIt) {
+  Salvage salvage{Replica()};
+  const sctp::HeldChunk fragment{.payload = Payload(Bytes(60'000)), .beginning = true};
+  for (uint64_t id = 1; id <= 1000; ++id) {
+    Bytes signposts, facts;
+    AppendRecord(signposts, AssociationNamed{"echo", {.id = {id}}});
+    AppendRecord(facts, sctp::ChunkHeld{{id}, {1}, fragment});
+    salvage.Take({.position = {id}, .facts = facts, .signposts = signposts});
+  }
+  EXPECT_EQ(salvage.ToCopy({"echo"})->associations.orphans().all().size(), 1000U);
 }
 
 TEST(BadBlockInTheWal, IsToldThoughNothingAtAllCanBeRead) {

@@ -77,6 +77,25 @@ TEST_F(ForgetfulArbiter, MakesNoMachineFoundTheLineageOfItsAbsentMate) {
   EXPECT_EQ(pair.spooled_messages, 7U);
 }
 
+TEST_F(ForgetfulArbiter, HidesNoCopyBehindALineageOfTheSameNumber) {
+  pair.writes_spools = true;
+  pair.PowerOff(Side::kB);
+  pair.RunFor(1s);
+  // B's WAL becomes that of a lineage which A has forgotten, and whose number it has drawn again.
+  for (auto& [segment, bytes] : pair.wal(Side::kB)) {
+    ByteView rest = bytes;
+    auto header = std::get<replication::SegmentHeader>(*replication::DecodeEntry(segment, *TakeRecord(rest)));
+    ASSERT_TRUE(header.name.lineage.id.is_known());
+    ++header.name.lineage.id.low;
+    Bytes changed;
+    replication::AppendEntry(changed, segment, header);
+    std::ranges::copy(changed, bytes.begin());
+  }
+  pair.Start(Side::kB);
+  pair.RunFor(3s);
+  EXPECT_EQ(pair.spooled_messages, 2U);
+}
+
 TEST_F(ForgetfulArbiter, MakesNoMachineGiveUpALaterCopyForAStalePrimary) {
   GoOnWithoutA();
   pair.PowerOff(Side::kB);

@@ -92,30 +92,6 @@ TEST(FlippedBit, AnywhereInARealWalIsNeverTakenForItsEnd) {
   }
 }
 
-// The process dies before the first resumption's segment has replaced the earlier one.
-TEST(SecondResumption, KeepsTheProbationOfAnAssociationThatBeganToCloseMeanwhileAndAddsNone) {
-  for (const bool boots : {false, true}) {
-    fuzz::SmallPair pair;
-    pair.wal_always = true;
-    pair.Form();
-    const uint32_t tag = pair.Open(Side::kA).value();
-    pair.RunFor(100ms);
-    for (const Side side : kSides) boots ? pair.PowerOff(side) : pair.Kill(side);
-    fuzz::SmallPair::Wal wal = pair.wal(Side::kA);
-    const sctp::Tsn horizon = Recover(wal).replica->associations.table().After({})->outbound.position().horizon;
-    pair.Form();
-    pair.FromPeer(Side::kA, tag,
-                  {sim::ChunkType::kShutdown, 0, sim::Writer{}.U32(sctp::Wrap(horizon).value - 1).bytes});
-    pair.RunFor(10ms);
-    wal.merge(pair.wal(Side::kA));
-
-    const auto replica = Recover(wal).replica;
-    const sctp::Tcb& tcb = *replica->associations.table().After({});
-    ASSERT_GE(tcb.state, sctp::State::kShutdownReceived);
-    EXPECT_EQ(tcb.probation.inbound, boots);
-  }
-}
-
 TEST(WalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
   fuzz::SmallPair pair;
   pair.Start(Side::kA);
@@ -316,7 +292,7 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentIfThePeerHasAborted) {
   EXPECT_EQ(pair.never_sent, 1u);
 }
 
-TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileOnlyOneDiskWorksAndTheArbiterIsAway) {
+TEST_F(SendBehindABacklog, IsCalledNeverSentThoughOnlyOneDiskWorksAndTheArbiterIsAway) {
   pair.wal_always = true;
   Queue();
   pair.sound_disk = Side::kB;
@@ -326,7 +302,7 @@ TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileOnlyOneDiskWorksAndTheArbite
   SendWhole(pair, tag, 1);
   pair.RunFor(100ms);
   ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kFailed);
-  EXPECT_FALSE(IsCalledNeverSentAfterAReset());
+  EXPECT_TRUE(IsCalledNeverSentAfterAReset());
 }
 
 TEST_F(SendBehindABacklog, IsCalledNeverSentByALonePrimaryWithoutItsArbiter) {
@@ -339,16 +315,22 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentByALonePrimaryWithoutItsArbiter) {
   EXPECT_TRUE(IsCalledNeverSentAfterAReset());
 }
 
-TEST_F(SendBehindABacklog, IsCalledNeverSentByAPairWithoutItsArbiterOnceBothDisksHaveTheEnd) {
+TEST_F(SendBehindABacklog, ThatWasCalledNeverSentIsNotSentFromALogThatLacksTheEnd) {
   pair.wal_always = true;
   Queue();
   pair.arbiter_away = true;
   pair.RunFor(3s);
+  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
   pair.disk_stalls = Side::kB;
-  EXPECT_FALSE(IsCalledNeverSentAfterAReset());
+  ASSERT_TRUE(IsCalledNeverSentAfterAReset());
+  for (const Side side : kSides) pair.Kill(side);
   pair.disk_stalls.reset();
-  pair.RunFor(100ms);
-  EXPECT_GT(pair.never_sent, 0u);
+  pair.arbiter_away = false;
+  pair.wal(Side::kA) = earlier;
+  for (const Side side : kSides) pair.Start(side);
+  pair.RunFor(5s);
+  EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kColdStart);
+  for (const Side side : kSides) EXPECT_TRUE(pair.node(side).Describe({}, 1).empty());
 }
 
 TEST_F(SendBehindABacklog, IsCalledNeverSentByASingleGateway) {

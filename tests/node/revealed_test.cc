@@ -63,33 +63,22 @@ TEST_F(AfterARestart, OfBothProcessesAtAnyMomentOfAChangeOfRolesTheLineageGoesOn
   }
 }
 
-TEST_F(AfterARestart, OfBothProcessesNothingIsInDoubt) {
-  Serve(/*single=*/false);
-  Restart({Side::kA, Side::kB});
-  EXPECT_FALSE(pair.node(Side::kA).store().was_resumed());
-  EXPECT_EQ(pair.node(Side::kA).store().table().After({})->probation, sctp::Probation{});
-}
+// The parameters are whether each machine boots.
+class AfterABoot : public AfterARestart, public testing::WithParamInterface<std::array<bool, 2>> {};
 
-TEST_F(AfterARestart, OfBothMachinesTheLogsAreComparedOnceNoEarlierPacketCanLive) {
-  Serve(/*single=*/false);
-  pair.boot_takes = 1s;
-  for (const Side side : kSides) pair.PowerOff(side);
-  Restart({Side::kA, Side::kB});
-  pair.RunFor(2700ms);
-  ASSERT_EQ(reason(), pair::Reason::kFirstStart);
-  pair.RunFor(300ms);
-  ASSERT_EQ(reason(), pair::Reason::kResumed);
-  for (int crash = 0; crash < 2; ++crash, Restart({Side::kA, Side::kB})) {
-    EXPECT_TRUE(pair.node(Side::kA).store().was_resumed());
-    EXPECT_TRUE(pair.node(Side::kA).store().table().After({})->probation.outbound);
-  }
-}
+INSTANTIATE_TEST_SUITE_P(OfEitherOrBoth, AfterABoot,
+                         testing::Values(std::array{true, true}, std::array{true, false}, std::array{false, true}));
 
-TEST_F(AfterARestart, OfOneProcessAndTheOtherMachineNothingIsProved) {
+TEST_P(AfterABoot, NothingIsProvedSoTheRestartIsReportedAndBothCopiesAreSpooled) {
   Serve(/*single=*/false);
-  pair.PowerOff(Side::kB);
+  int alarms = 0;
+  pair.on_event = [&](std::string_view event) { alarms += event == "lineage_ended" ? 1 : 0; };
+  for (const Side side : kSides) GetParam()[Index(side)] ? pair.PowerOff(side) : pair.Kill(side);
   Restart({Side::kA, Side::kB});
-  EXPECT_TRUE(pair.node(Side::kA).store().was_resumed());
+  for (int step = 0; step < 30; ++step, pair.RunFor(100ms)) ASSERT_NE(reason(), pair::Reason::kResumed);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+  EXPECT_EQ(alarms, 2);
+  EXPECT_EQ(pair.spooled_messages, 2 * tsn);
 }
 
 TEST_F(AfterARestart, OfThePrimarysMachineAnEmptyDiskVouchesForNothing) {
@@ -143,16 +132,6 @@ TEST_F(AfterARestart, LongAfterItsLastTurnALonePrimaryNeedsItsMatesWord) {
     pair.RunFor(5s);
     EXPECT_EQ(reason(), with_mate ? pair::Reason::kResumed : pair::Reason::kColdStart);
   }
-}
-
-TEST_F(AfterARestart, OfBothMachinesTheOnlyPeerCanShowThatTheLogIsOld) {
-  Serve(/*single=*/false);
-  for (const Side side : kSides) pair.PowerOff(side);
-  Restart({Side::kA, Side::kB});
-  ASSERT_EQ(reason(), pair::Reason::kResumed);
-  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdownAck, 0, {}});  // The log knows of no SHUTDOWN.
-  pair.RunFor(3s);
-  EXPECT_EQ(reason(), pair::Reason::kColdStart);
 }
 
 TEST_F(AfterARestart, OfASingleGatewaysMachineItsSpoolLacksWhatItsLastCommitConsumed) {
@@ -221,11 +200,7 @@ TEST_P(AfterARollback, ASingleGatewayServesNoLineageThatItHasEnded) {
   ExpectReportedRestart({Side::kA});
 }
 
-// After a boot of both machines, only the peers and the applications can tell these.
-using AfterARollbackWithoutABoot = AfterARollback;
-INSTANTIATE_TEST_SUITE_P(Crashes, AfterARollbackWithoutABoot, testing::Values(false));
-
-TEST_P(AfterARollbackWithoutABoot, APairResumesNoLogsThatWereBothPutBack) {
+TEST_P(AfterARollback, APairResumesNoLogsThatWereBothPutBack) {
   Serve(/*single=*/false);
   const pair::Reading record = pair.arbiter();
   const std::array earlier{pair.wal(Side::kA), pair.wal(Side::kB)};
@@ -235,7 +210,7 @@ TEST_P(AfterARollbackWithoutABoot, APairResumesNoLogsThatWereBothPutBack) {
   ExpectReportedRestart({Side::kA, Side::kB});
 }
 
-TEST_P(AfterARollbackWithoutABoot, APairResumesNoLogThatWasPutBackBesideALateOne) {
+TEST_P(AfterARollback, APairResumesNoLogThatWasPutBackBesideALateOne) {
   Serve(/*single=*/false);
   const pair::Reading record = pair.arbiter();
   const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
@@ -275,7 +250,7 @@ TEST_P(AfterARollback, OfTheArbiterNoWalIsResumedWhoseStandbyTookOverWithABadDis
   ExpectReportedRestart({Side::kA});
 }
 
-TEST_P(AfterARollbackWithoutABoot, OfTheArbiterAndTheSuccessorsWalNoLogIsResumed) {
+TEST_P(AfterARollback, OfTheArbiterAndTheSuccessorsWalNoLogIsResumed) {
   Serve(/*single=*/false);
   const pair::Reading record = pair.arbiter();
   const fuzz::SmallPair::Wal earlier = pair.wal(Side::kB);

@@ -21,7 +21,7 @@ class TwoDisks : public WalOnDisk {
     for (int i = 0; i < messages; ++i)
       pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, size));
   }
-  // After a boot, only a log that both machines shared to the end is resumed.
+  // After a boot, no log is resumed.
   void KillBoth(bool boots = true) {
     for (const Side side : kSides) boots ? pair.PowerOff(side) : pair.Kill(side);
     pair.arbiter_away = pair.disk_full = pair.disk_hangs = false;
@@ -40,6 +40,23 @@ class TwoDisks : public WalOnDisk {
     EXPECT_EQ(reason(), pair::Reason::kColdStart);
     EXPECT_EQ(pair.exact_spools, 0u);
     return pair.spooled_messages;
+  }
+  // After both machines have booted: the messages in the better of their spools.
+  size_t MessagesKept() {
+    size_t most = 0;
+    pair.on_spool_order = [&](Side, const spool::Order& order) {
+      const auto* const keep = std::get_if<spool::Keep>(&order);
+      for (size_t i = 0; keep != nullptr && i < keep->copies.size(); ++i) {
+        const spool::Extract extract(keep->copies[i], "echo");
+        size_t messages = 0;
+        for (uint32_t block = 1; block <= extract.blocks(); ++block) messages += extract.Block(block).messages.size();
+        most = std::max(most, messages);
+      }
+    };
+    StartBoth();
+    pair.on_spool_order = nullptr;
+    EXPECT_EQ(reason(), pair::Reason::kColdStart);
+    return most;
   }
   // Of the primary, after a resumption. Nobody has read any.
   size_t MessagesResumed() {

@@ -41,8 +41,7 @@ TEST_P(OneBadDisk, ThatIsFullHoldsUpNothingAndIsBackWhenItHasRoom) {
   EXPECT_EQ(state(bad), WalState::kComplete);
   EXPECT_EQ(pair.wal(bad).size(), 1u);
   KillBoth();
-  StartBoth();
-  EXPECT_EQ(MessagesResumed(), tsn);
+  EXPECT_EQ(MessagesKept(), tsn);
 }
 
 TEST_P(OneBadDisk, ThatIsSlowHoldsUpNothing) {
@@ -58,13 +57,20 @@ TEST_P(OneBadDisk, LeavesEverySackOnTheOtherDisk) {
   EXPECT_EQ(SpooledBy(Other(bad)), tsn);
 }
 
-TEST_P(OneBadDisk, LosesTheComparisonAfterBothHaveDied) {
+TEST_P(OneBadDisk, IsPassedOverAfterBothProcessesHaveDied) {
   pair.disk_stalls = bad;
   ExpectPromptSacks(5);
-  KillBoth();
+  KillBoth(/*boots=*/false);
   StartBoth(200ms);
   EXPECT_EQ(MessagesResumed(), tsn);
   EXPECT_EQ(pair.node(Other(bad)).role(), Role::kPrimary);
+}
+
+TEST_P(OneBadDisk, LosesNothingAfterBothMachinesHaveBooted) {
+  pair.disk_stalls = bad;
+  ExpectPromptSacks(5);
+  KillBoth();
+  EXPECT_EQ(MessagesKept(), tsn);
 }
 
 TEST_P(OneBadDisk, IsNotResumedAlone) {
@@ -140,8 +146,7 @@ TEST_F(TwoDisks, ThatAreBothFullConfirmNothingAndLoseNothing) {
   pair.disk_full = true;
   EXPECT_FALSE(IsSackedWithin(10s));
   KillBoth();
-  StartBoth();
-  EXPECT_EQ(MessagesResumed(), 2u);
+  EXPECT_EQ(MessagesKept(), 2u);
 }
 
 TEST_F(TwoDisks, ThatBothHangConfirmNothingUntilEitherAnswers) {
@@ -252,8 +257,7 @@ TEST_F(TwoDisks, AreBothKeptByAStopOfBothMachinesWithoutTheArbiter) {
   pair.RunFor(5s);
   ASSERT_TRUE(pair.node(Side::kB).may_exit());
   KillBoth();
-  StartBoth();
-  EXPECT_EQ(MessagesResumed(), tsn);
+  EXPECT_EQ(MessagesKept(), tsn);
 }
 
 // The primary's disk hangs while its WAL ends in `Sole`, and the standby's disk is back.
@@ -499,7 +503,7 @@ TEST_F(OptionalDisks, ThatAreBackAreResumedAgain) {
   pair.disk_hangs = false;
   pair.RunFor(3s);
   EXPECT_FALSE(pair.node(Side::kA).status().wal_given_up);
-  KillBoth();
+  KillBoth(/*boots=*/false);
   StartBoth();
   EXPECT_EQ(MessagesResumed(), tsn);
 }

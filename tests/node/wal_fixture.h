@@ -37,7 +37,6 @@ class WalOnDisk : public ::testing::Test {
   }
   // As d15bcc54 writes it, or without homes as c223497 does.
   void ForgetStamps(bool keeps_homes) {
-    pair.succeeds_version_one = true;
     for (auto& [segment, bytes] : pair.wal(Side::kA)) {
       const Bytes written = std::exchange(bytes, {});
       replication::SegmentReader reader(segment);

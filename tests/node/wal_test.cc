@@ -307,26 +307,8 @@ class WalOfAnEarlierVersion : public WalOnDisk {
   }
 };
 
-TEST_F(WalOfAnEarlierVersion, IsResumedOnceByTheSingleGatewayThatWroteIt) {
+TEST_F(WalOfAnEarlierVersion, IsSpooledWhole) {
   ForgetStamps(/*keeps_homes=*/true);
-  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
-  EXPECT_TRUE(IsResumed() && pair.node(Side::kA).store().was_resumed());
-  pair.wal(Side::kA) = earlier;
-  EXPECT_FALSE(IsResumed());
-}
-
-// Version 1 cannot read this version's WAL, so it has begun another lineage.
-TEST_F(WalOfAnEarlierVersion, IsResumedThoughThisVersionRanBeforeItInTheSameBoot) {
-  ForgetStamps(/*keeps_homes=*/true);
-  const fuzz::SmallPair::Wal of_version_one = std::exchange(pair.wal(Side::kA), {});
-  ASSERT_FALSE(IsResumed());
-  pair.wal(Side::kA) = of_version_one;
-  EXPECT_TRUE(IsResumed());
-}
-
-TEST_F(WalOfAnEarlierVersion, ThatMayBeABackupIsSpooledWhole) {
-  ForgetStamps(/*keeps_homes=*/true);
-  pair.succeeds_version_one = false;
   EXPECT_FALSE(IsResumed());
   EXPECT_EQ(pair.spooled_messages, 2u);
 }

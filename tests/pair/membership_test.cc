@@ -358,13 +358,17 @@ TEST_F(Pair, RecordOfALaterLineageStillShowsThatAWalWasTakenOverFrom) {
 
 TEST_F(Pair, NodeThatIsBackInAClusterWhichItGaveUpLearnsFromItsStandby) {
   const Reading original = std::exchange(world_.store, {.arbiter = 2});
-  a_->running = false;
+  world_.other_store = original;
+  a_->asks_other_store = true;
+  a_->heard = b_->heard = false;
   Run(3 * b_->config.cold_start_after);
   ASSERT_NE(world_.store.record->lineage.cluster_id, original.record->lineage.cluster_id);
-  world_.store = original;
-  a_->running = true;
+  world_.store = world_.other_store;
+  a_->asks_other_store = false;
+  a_->heard = b_->heard = true;
   Run(3s);
   ASSERT_EQ(RoleOf(b_), Role::kStandby);
+  ASSERT_EQ(world_.store.record->lineage, original.record->lineage);
   TimeTakeover();
   a_ = std::make_unique<Machine>(world_, Side::kA);
   Run(1s);
@@ -805,29 +809,6 @@ TEST_F(Pair, FormerPrimaryDoesNotOverwriteARecordThatOthersHaveRestored) {
   Run(1500ms);
   EXPECT_EQ(world_.store.record->lineage, restored.lineage);
   EXPECT_EQ(a_->arbiter.record().value_or(Record{}).primary, restored.primary);
-}
-
-TEST_F(Pair, UpgradedLonePrimaryResumesOnlyTheWalThatTheRecordNames) {
-  b_->running = false;
-  Run(100ms);
-  world_.store.record->wal.position = 10;
-  const Reading alone = world_.store;
-  const Record& record = *alone.record;
-  const auto restart_with = [&](WalMark mark, bool sound) {
-    world_.store = alone;
-    a_ = std::make_unique<Machine>(world_, Side::kA);
-    a_->membership.Inherit(
-        {.lineage = record.lineage, .epoch = record.epoch, .from_wal = true, .sound = sound, .of_version_one = mark});
-    Run(50ms);
-    if (world_.store.record->knocked) Run(kUnansweredKnock);
-    EXPECT_EQ(RoleOf(a_), Role::kPrimary);
-    EXPECT_EQ(a_->spooled.has_value(), world_.store.record->lineage != record.lineage);
-    return world_.store.record->reason;
-  };
-  EXPECT_EQ(restart_with({record.wal.id, 12}, true), Reason::kResumed);
-  EXPECT_EQ(restart_with({record.wal.id, 9}, true), Reason::kColdStart);
-  EXPECT_EQ(restart_with({record.wal.id, 12}, false), Reason::kColdStart);
-  EXPECT_EQ(restart_with({record.wal.id + 1, 12}, true), Reason::kColdStart);
 }
 
 TEST_F(Pair, RestartedLonePrimaryResumesOnlyAWalThatItsNoteProves) {

@@ -15,7 +15,7 @@ add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage
 add_test(NAME sim.keeps_the_promises_in_other_modes COMMAND hitless-sim --settings varied --seeds 1000)
 add_test(NAME sim.notices_rollbacks COMMAND hitless-sim --class rollback --seeds 1000
          --reach "event: wal_rolled_back" "event: wal_unproven" "fault: arbiter rolled back past a takeover"
-         "rollback: won a comparison" --reach-in 4)
+         "fault: both WALs rolled back by a power cut" --reach-in 4)
 add_test(NAME sim.bears_an_arbiter_put_back_at_any_time COMMAND hitless-sim --class put-back --seeds 200
          --reach "fault: arbiter rolled back past a takeover")
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
@@ -74,7 +74,8 @@ add_test(NAME sim.bears_a_bad_disk_without_the_arbiter COMMAND hitless-sim --cla
 add_test(NAME sim.keeps_every_sack_with_the_shipped_settings COMMAND hitless-sim --class disks --settings shipped
          --seeds 150 --reach "disk: unsynced tail torn")
 add_test(NAME sim.keeps_every_sack_on_one_of_two_disks COMMAND hitless-sim --class disks --settings varied --seeds 250 --reach
-         "comparison: the primary resumed" "comparison: the standby resumed" "disk: unsynced writes reordered"
+         "both down: the primary resumed" "both down: the standby resumed" "both down: restarted after a boot"
+         "disk: unsynced writes reordered"
          "disk: unsynced tail torn" "event: wal_awaited" "event: wal_given_up")
 add_test(NAME sim.survives_a_crash_in_failsafe_mode COMMAND hitless-sim --class failsafe --seeds 150 --reach
          "event: failsafe_ended")

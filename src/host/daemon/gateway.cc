@@ -5,7 +5,6 @@
 #include "host/system/allocator.h"
 #include "host/system/clock.h"
 #include "host/wal/disk_trial.h"
-#include "host/wal/predecessor.h"
 
 namespace hitless::host {
 namespace {
@@ -75,7 +74,6 @@ absl::Status Gateway::Start() {
     if (!watch.ok()) return watch.status();
     death_watch_ = *std::move(watch);
   }
-  node_.RecallBoot(Instant{});  // The monotonic clock counts from then.
   if (const auto note = revealed_.Open(config_.run_dir); note.ok()) {
     node_.RecallRevealed(*note);
   } else {
@@ -83,14 +81,12 @@ absl::Status Gateway::Start() {
                "The gateway " + std::string(note.status().message()) +
                    ", so it will not resume its WAL after a crash. Put `run_dir` on a tmpfs with room.");
   }
-  if (HasVersionOneJustWritten(config_.state_dir, config_.application_socket())) node_.RecallVersionOne();
   absl::Status status = wal_.Recover(
       [this](SegmentNumbers numbers, ByteView piece) { node_.Recover(numbers.segment, piece, numbers.written_as); },
       [this](bool has_end) { node_.OnSegmentUnreadable(has_end); }, [this] { node_.OnSegmentRevoked(); });
   node_.OnDiskMeasured(FreeRoom(state_dir_, wal_.reserve()), WalRoom(state_dir_));
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
   if (status.ok()) status = connections_.acceptor().Start(config_);
-  if (status.ok()) MarkAsOfThisVersion(config_.application_socket());
   return status;
 }
 

@@ -17,8 +17,7 @@ Association::Association(Context& context, const Tcb& tcb)
       sender_(context, tcb, paths_),
       heartbeats_(context, tcb, paths_),
       steerer_(context, tcb, paths_),
-      closer_(context, tcb, paths_),
-      probation_(tcb.doubts_inbound() ? std::make_unique<InboundProbation>() : nullptr) {}
+      closer_(context, tcb, paths_) {}
 
 void Association::Resume(Wakening wakening) {
   const bool in_backlog = wakening == Wakening::kByTraffic && context_.startup.missed_no_packets;
@@ -68,15 +67,6 @@ bool Association::MayLackCookieAck(Side from) const {
 void Association::Reassure() {
   if (tcb_.state == State::kShutdownAckSent) return;
   Bundler(context_, tcb_).AddChunk(paths_.RouteOf(receiver_.reply_path()), wire::ChunkType::kCookieAck);
-}
-
-void Association::FlushReceiver(Bundler& bundler) {
-  const bool asks = probation_ && probation_->PollQuestion(context_.now);
-  if (asks) receiver_.RequestSack();
-  receiver_.SetOnProbation(tcb_.probation.inbound || (probation_ && probation_->has_suspect(tcb_)));
-  receiver_.Flush(bundler, sender_.has_unsent());
-  if (asks) heartbeats_.Accompany(bundler, receiver_.reply_path());
-  if (probation_ && receiver_.hides_gaps()) probation_->OnGapsHidden();
 }
 
 // A chunk may time out only once on a narrow path, because it is resent on another. The next chunk returns there as
@@ -132,7 +122,7 @@ Outcome Association::FlushWithUpkeep() {
       bundler.AddChunk(paths_.RouteOf(paths_.Best()), wire::ChunkType::kCookieAck);
     }
     if (steers()) steerer_.Flush(bundler);
-    if (takes_data()) FlushReceiver(bundler);
+    if (takes_data()) receiver_.Flush(bundler, sender_.has_unsent());
     closer_.Flush(bundler);
     more_to_send_ = sender_.Flush(bundler);
     bundler.EndPacket();  // A standby can answer only a heartbeat that comes alone, and the peer may be a pair too.

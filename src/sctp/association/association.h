@@ -5,7 +5,6 @@
 #include "sctp/multihoming/heartbeats.h"
 #include "sctp/multihoming/mtu_probes.h"
 #include "sctp/multihoming/steerer.h"
-#include "sctp/receiving/inbound_probation.h"
 #include "sctp/receiving/receiver.h"
 #include "sctp/sending/sender.h"
 
@@ -47,8 +46,8 @@ class Association {
   bool owes_sack_again() const { return takes_data() && receiver_.owes_repeat(); }
   void RepeatSack() { receiver_.RequestSack(); }
   void GiveUpLoan() { receiver_.GiveUpLoan(); }
-  // It has a place in the queue for memory, or may yet condemn the WAL.
-  bool is_tied_to_others() const { return receiver_.borrows() || probation_; }
+  // It has a place in the queue for memory.
+  bool is_tied_to_others() const { return receiver_.borrows(); }
 
   // Acts on the timers, and sends all that is due.
   Outcome Flush();
@@ -108,7 +107,6 @@ class Association {
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
   void OnError(const wire::Chunk& chunk, Reading& reading);
   void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);
-  Outcome HearTestimony(wire::Tsn tsn, bool duplicate);
   Outcome DropMalformed(Reading& reading);
   Route ReplyRoute(const Reading& reading) const;
 
@@ -120,7 +118,6 @@ class Association {
   void SuspectPathMtu();
   bool MayLackCookieAck(Side from) const;
   void Reassure();
-  void FlushReceiver(Bundler& bundler);
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
   bool steers() const { return tcb_.state != State::kShutdownAckSent; }
@@ -147,8 +144,7 @@ class Association {
   [[no_unique_address]] Closer closer_;  // The next three fit in its padding.
   Reassurance reassurance_;
   uint8_t repeats_left_ = 0;
-  bool peer_repeats_ = false;                    // DATA, since our SHUTDOWN
-  std::unique_ptr<InboundProbation> probation_;  // until its verdict
+  bool peer_repeats_ = false;  // DATA, since our SHUTDOWN
   Instant repeat_at_ = kNever;
 };
 

@@ -97,19 +97,7 @@ Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
     const ReceivedTsns& received = tcb_.inbound.received;
     peer_repeats_ = received.Contains(Unwrap(data->tsn, received.cumulative()));
   }
-  const bool duplicate =
-      probation_ && tcb_.inbound.received.Contains(Unwrap(data->tsn, tcb_.inbound.received.cumulative()));
-  if (Outcome outcome = receiver_.OnData(*data, reading.incoming, reading.replies)) return outcome;
-  return probation_ ? HearTestimony(data->tsn, duplicate) : std::nullopt;
-}
-
-Outcome Association::HearTestimony(wire::Tsn tsn, bool duplicate) {
-  using Verdict = InboundProbation::Verdict;
-  const ReceivedTsns& received = tcb_.inbound.received;
-  const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), duplicate, tcb_, context_.now);
-  if (verdict != Verdict::kOpen) probation_.reset();
-  if (verdict != Verdict::kForgotten) return std::nullopt;
-  return context_.Accuse(tcb_, "discards our SACKs, because it has had later ones");
+  return receiver_.OnData(*data, reading.incoming, reading.replies);
 }
 
 Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
@@ -153,9 +141,6 @@ void Association::FollowClosingPeer(Reading& reading) {
 }
 
 Outcome Association::OnShutdownAck(Reading& reading) {
-  if ((tcb_.probation.inbound || tcb_.probation.outbound) && tcb_.state < State::kShutdownSent) {
-    if (Outcome outcome = context_.Accuse(tcb_, "answers a SHUTDOWN that we do not remember")) return outcome;
-  }
   return closer_.OnShutdownAck(ReplyRoute(reading), reading.replies);
 }
 
@@ -193,7 +178,6 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, Reading& reading) {
   }
   sender_.OnPathAnswered();
   receiver_.RepeatDoubtfulSack();
-  if (probation_) probation_->OnHeartbeatAck(info->sent_at, context_.now);
 }
 
 void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {

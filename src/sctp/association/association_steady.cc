@@ -21,7 +21,7 @@ bool IsDataWithPayload(const wire::Chunk& chunk) {
 }  // namespace
 
 void Association::CheckSteady() {
-  if (tcb_.state != State::kEstablished || probation_) return;
+  if (tcb_.state != State::kEstablished) return;
   paths_.CheckSteady();
   upkeep_at_ = UpkeepDeadline();
   steady_since_ = context_.now;

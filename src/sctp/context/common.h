@@ -28,14 +28,10 @@ struct Common {
   Throttle throttle{};
   Lateness lateness{};
   Duration extra_sack_delay{};
-  std::optional<std::string> accuser{};  // the first peer to say that the WAL was not the latest
-  bool condemned = false;
   bool has_blocked_address = false;  // An association has just confirmed one, so the PeerSweep is due.
   bool has_standby = false;
   bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};
-  bool may_be_revived = false;                   // see Engine::SetMayBeRevived
-  bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
   ReceiveMemory memory{config, store, startup.limits_may_have_fallen};

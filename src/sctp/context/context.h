@@ -126,9 +126,6 @@ struct Context {
     ++counters.malformed_packets;
     Complain("malformed_packet", what, route);
   }
-  // The peer of an association on probation has shown that the WAL was not the latest. It may be lying, so that ends
-  // only its association. The whole state is condemned once a second peer agrees, or if there is no other.
-  [[nodiscard]] Outcome Accuse(const Tcb& witness, std::string_view testimony);
 
  private:
   Common& common_;

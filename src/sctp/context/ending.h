@@ -13,15 +13,7 @@ struct Ending {
   std::optional<Objection> objection;    // to send in an ABORT
   bool state_in_doubt = false;           // the peer may know of more than we remember
   std::optional<Objection> peers_cause;  // in the ABORT that it sent
-  bool lets_peer_close = false;          // It gets one SHUTDOWN ACK. If it has to ask again, it gets an ABORT.
-  bool by_icmp = false;                  // which a firewall on one path may have sent
   bool unconfirmed = false;              // see MayBeMissing::confirmation
-
-  // Then no earlier state of ours could carry the association on.
-  bool peer_has_ended_it() const {
-    using enum CloseReason;
-    return !by_icmp && (reason == kShutdown || reason == kPeerAborted || reason == kPeerRestarted);
-  }
 
   static Ending Aborted(const wire::Chunk& abort, std::string_view why) {
     Ending ending{CloseReason::kPeerAborted, why};

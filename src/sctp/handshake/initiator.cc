@@ -219,9 +219,9 @@ void Initiator::NoteReached(const Tcb& tcb) {
     never_reached_.erase(PeerEndpoint::Of(tcb.identity, address.ip));
 }
 
-// Otherwise RFC 9260, 6.2 allows no SACK unasked. A WAL may have forgotten an association altogether.
+// Otherwise RFC 9260, 6.2 allows no SACK unasked.
 bool Initiator::MayHaveRestartedPeer(const Tcb& tcb) const {
-  return tcb.probation.inbound || context_.startup.from_wal || context_.store.tombstones().WasAbandoned(tcb.identity);
+  return context_.store.tombstones().WasAbandoned(tcb.identity);
 }
 
 void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {

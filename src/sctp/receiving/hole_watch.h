@@ -21,14 +21,7 @@ class HoleWatch {
   // Longer than the peer's second timeout. Its first may skip the hole, and the rest has moved to another path by then.
   // To put that rest back in flight fills the path's window, and a retransmission that was about to come cannot leave.
   static constexpr Duration kTimeout = 5s;
-  // The outage before a resumption has used those timeouts up, and is what makes a peer forget.
-  static constexpr Duration kTimeoutAfterOutage = 2s;
-  // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks, so it is left alone once
-  // the peer has shown that its timer runs.
-  static constexpr Duration kProbationTimeout = 90s;
 
-  void SetOnProbation(bool on_probation) { on_probation_ = on_probation; }
-  bool on_probation() const { return on_probation_; }
   bool hides_gaps() const { return phase_ == Phase::kHidingBriefly || phase_ == Phase::kHiding; }
   bool hides_newest() const { return phase_ == Phase::kWaiting && !has_recounted_; }
   Instant deadline() const { return deadline_; }
@@ -36,9 +29,8 @@ class HoleWatch {
   // A recent chunk may only have been overtaken or duplicated on its way.
   void OnOutOfOrder(Tsn tsn, bool is_duplicate) {
     has_recounted_ = is_duplicate && (has_recounted_ || phase_ == Phase::kWaiting);
-    if (tsn <= Unwrap(newest_old_, tsn)) OnRetransmission();
+    if (tsn <= Unwrap(newest_old_, tsn)) Enter(Phase::kIdle, kNever);
   }
-  void OnRetransmission() { Enter(Phase::kIdle, kNever); }
 
   // Returns whether a SACK must go now.
   bool Check(const Tcb& tcb, Instant now) {
@@ -49,7 +41,7 @@ class HoleWatch {
       case Phase::kIdle:
         newest_old_ = Wrap(highest);
         recent_ = 0;
-        on_probation_ ? Enter(Phase::kWaiting, now + Timeout(tcb)) : Enter(Phase::kYoung, now + kBriefSpellAfter);
+        Enter(Phase::kYoung, now + kBriefSpellAfter);
         return false;
       case Phase::kYoung:
         Enter(Phase::kHidingBriefly, now + kBriefSpell);
@@ -59,11 +51,10 @@ class HoleWatch {
         break;
       case Phase::kWaiting:
       case Phase::kHiding:
-        // Later chunks grow old too, since a peer that discards our SACKs may resend nothing else.
+        // Later chunks grow old too, since the peer may resend nothing else.
         newest_old_ = newest_old_ + recent_;
         recent_ = static_cast<uint16_t>(highest - Unwrap(newest_old_, highest));
-        has_hidden_gaps_ = true;
-        Enter(Phase::kHiding, now + Timeout(tcb));
+        Enter(Phase::kHiding, now + kTimeout);
         break;
     }
     return true;
@@ -76,18 +67,12 @@ class HoleWatch {
     phase_ = phase;
     deadline_ = until;
   }
-  Duration Timeout(const Tcb& tcb) const {
-    if (on_probation_ && has_hidden_gaps_ && phase_ == Phase::kIdle) return kProbationTimeout;
-    return on_probation_ && !tcb.steering.offered ? kTimeoutAfterOutage : kTimeout;
-  }
 
   Instant deadline_ = kNever;
   wire::Tsn newest_old_{};  // Whatever comes again up to here has been retransmitted.
   uint16_t recent_ = 0;     // how far beyond that we had received at the last deadline
   Phase phase_ = Phase::kIdle;
-  bool has_hidden_gaps_ : 1 = false;
-  bool has_recounted_ : 1 = false;  // and has left this hole open. More timeouts would only use up a chunk's sends.
-  bool on_probation_ : 1 = false;
+  bool has_recounted_ = false;  // and has left this hole open. More timeouts would only use up a chunk's sends.
 };
 
 }  // namespace hitless::sctp

@@ -21,8 +21,6 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   if (tsn <= received.highest()) {
     hole_watch_.OnOutOfOrder(tsn, received.Contains(tsn));
     peer_waits_ = true;
-  } else if (hole_watch_.on_probation() && tsn - received.cumulative() > ReceivedTsns::kMaxAhead) {
-    hole_watch_.OnRetransmission();  // It would never count as old.
   }
 
   const bool duplicate = received.Contains(tsn);
@@ -147,10 +145,8 @@ bool Receiver::DelaysSack() {
   return may_wait && delay_.Holds(context_.now, bytes_since_sack_, context_.common.extra_sack_delay);
 }
 
-// The probation needs to see at once what the peer makes of each SACK.
 bool Receiver::BrakesSack() {
-  braking_ =
-      brake_ && sack_due_ && context_.now < brake_->NextSackAt(tcb_.inbound.received) && !hole_watch_.on_probation();
+  braking_ = brake_ && sack_due_ && context_.now < brake_->NextSackAt(tcb_.inbound.received);
   return braking_;
 }
 
@@ -208,7 +204,7 @@ void Receiver::WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::
 
 // A needless timeout moves the peer's chunks to another address of ours, so none of those may be dead.
 bool Receiver::HidesNewestChunk() const {
-  return hole_watch_.hides_newest() && tcb_.steering.is_usrsctp && !tcb_.doubts_inbound() &&
+  return hole_watch_.hides_newest() && tcb_.steering.is_usrsctp &&
          (context_.MatesAddressIsUsable() || tcb_.local_addresses.size() == 1);
 }
 

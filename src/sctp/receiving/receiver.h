@@ -46,12 +46,10 @@ class Receiver {
   // `data_follows` in the same packet, probably.
   void Flush(Bundler& bundler, bool data_follows);
   const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
-  void SetOnProbation(bool on_probation) { hole_watch_.SetOnProbation(on_probation); }
   bool holds_peer_back() const { return window_.closed(); }
   Instant last_data_at() const { return delay_.last_packet_at(); }
   uint8_t last_data_came_to() const { return reply_path_.came_to(); }
   bool PollRefusal() { return window_.PollRefusal(); }
-  bool hides_gaps() const { return hole_watch_.hides_gaps(); }
   // Whether Flush would do nothing before the deadlines, if no DATA followed.
   bool CanSkipFlush();
   Instant deadline() const {

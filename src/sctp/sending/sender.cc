@@ -38,7 +38,7 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t b
   if (is_cleared() && tsn >= tcb_.outbound.position().horizon) return Obstacle::kBurst;
   if (tsn == outstanding_.horizon()) {
     const size_t limit = outstanding_.has_gaps() ? kMaxOutstandingBehindHole : kMaxOutstandingTsns;
-    if (outstanding_.size() >= limit || !MayUseNewTsn()) return Obstacle::kPeer;
+    if (outstanding_.size() >= limit) return Obstacle::kPeer;
   } else if (fast_retransmit_due_ && burst + size <= packet_size - wire::CommonHeader::kSize) {
     return Obstacle::kNone;  // RFC 9260, 7.2.4: one packet, whatever the windows say.
   }
@@ -52,10 +52,6 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t b
 }
 
 bool Sender::Flush(Bundler& bundler) {
-  if (tcb_.probation.outbound && outstanding_.size() == 0) {
-    AskPosition(bundler);
-    return false;
-  }
   if (tcb_.outbound.all_acknowledged()) return false;
   const Path& path = paths_.Best();
   if (!paths_.IsConfirmed(path)) return false;
@@ -78,7 +74,7 @@ bool Sender::Flush(Bundler& bundler) {
 }
 
 void Sender::OnHeldByPeer() {
-  const bool is_in_doubt = position_unknown_ || timed_out_ || tcb_.probation.outbound;
+  const bool is_in_doubt = position_unknown_ || timed_out_;
   if (is_in_doubt || outstanding_.chunks_in_flight() > EarlyRetransmit::kMostChunksInFlight) return;
   early_.Watch(earliest(), context_.now);
 }
@@ -136,7 +132,7 @@ void Sender::MoveHorizon(Tsn horizon) {
 // Each window would otherwise wait for a commit as well as for the peer's SACK.
 void Sender::ClearBacklog() {
   const OutboundPosition& position = tcb_.outbound.position();
-  const bool is_in_doubt = position_unknown_ || timed_out_ || !MayUseNewTsn() || closing_.wants_gaps();
+  const bool is_in_doubt = position_unknown_ || timed_out_ || closing_.wants_gaps();
   const Tsn next = outstanding_.NextToSend();
   if (is_in_doubt || position.next < next + kBacklog) return;
   const GateMark turn = context_.sink.MarkTurn();
@@ -149,7 +145,7 @@ void Sender::SendGap(Bundler& bundler, const Path& path) {
   absl::InlinedVector<wire::Data, 2> chunks;
   while (chunks.size() < 2 && has_unsent() && outstanding_.size() < kMaxOutstandingBehindHole) {
     const wire::Data data = tcb_.outbound.ChunkAt(outstanding_.horizon());
-    if (!MayUseNewTsn() || SizeOf(data) > PeerRoom()) break;
+    if (SizeOf(data) > PeerRoom()) break;
     NoteSent(outstanding_.horizon(), SizeOf(data), path);
     chunks.insert(chunks.begin(), data);
   }
@@ -178,10 +174,7 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   } else if (!is_new && tsn <= timed_.tsn) {
     timed_ = {};  // Karn's rule (RFC 9260, 6.3.1 C5)
   }
-  if (tsn == outstanding_.horizon()) {
-    if (sent_once_ < kMaxOutstandingTsns) ++sent_once_;
-  } else {
-    sent_once_ = static_cast<uint16_t>(std::min<uint64_t>(sent_once_, outstanding_.horizon() - tsn.next()));
+  if (tsn != outstanding_.horizon()) {
     ++context_.counters.retransmitted_chunks;
     ++context_.UsageOf(tcb_).counters.retransmitted_chunks;
   }
@@ -253,7 +246,6 @@ void Sender::InheritWindow() {
 }
 
 void Sender::RepeatProbe() {
-  next_question_ = timed_out_ ? NextQuestion::kAtTimeout : NextQuestion::kNow;
   if (position_unknown_ && !timed_out_) outstanding_.MarkLost();
 }
 
@@ -264,7 +256,7 @@ void Sender::OnPeerHeartbeat() {
 }
 
 void Sender::OnPeerShutdown() {
-  if (tcb_.probation.outbound || !PeerMayWriteToDeadAddress()) return;
+  if (!PeerMayWriteToDeadAddress()) return;
   closing_.OnShutdown();
   position_unknown_ = false;
 }

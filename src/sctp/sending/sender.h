@@ -29,7 +29,7 @@ class Sender {
   bool Flush(Bundler& bundler);
   Instant deadline() const;
   bool has_unsent() const { return outstanding_.horizon() != tcb_.outbound.position().next; }
-  bool has_sent_all() const { return !has_unsent() && !outstanding_.has_lost() && !tcb_.probation.outbound; }
+  bool has_sent_all() const { return !has_unsent() && !outstanding_.has_lost(); }
   // These ask the cache, in two steps, for what Flush will send. They guess that no send is fragmented.
   void PrefetchQueues() const {
     outstanding_.Prefetch();
@@ -63,7 +63,6 @@ class Sender {
 
  private:
   enum class Obstacle { kNone, kNothingToSend, kCongestion, kPeer, kBurst };
-  enum class NextQuestion : uint8_t { kAtTimeout, kNow };
 
   struct Timed {
     Tsn tsn;
@@ -93,31 +92,18 @@ class Sender {
   void OnProgress(const Outstanding::Progress& progress);
   void OnLoss(uint8_t destinations);
 
-  // sender_probation.cc
-  void AskPosition(Bundler& bundler);
-  // Returns whether the acknowledgement fits what we remember.
-  Outcome HearTestimony(Tsn cumulative, const wire::Sack* sack);
-  Outcome HearBareShutdown();
-  Outcome CheckDuplicates(const wire::Sack& sack) const;
-  wire::Tsn Question() const;
-  bool MayUseNewTsn() const { return !tcb_.probation.outbound; }
-
   Context& context_;
   const Tcb& tcb_;
   Paths& paths_;
   Outstanding outstanding_;
   uint32_t peer_window_;
   ClosingPeer closing_;
-  uint8_t bare_shutdowns_ = 0;  // since the last SACK
-  uint16_t sent_once_ = 0;      // so many TSNs before the horizon have been sent once, and by us
-  GateMark cleared_in_;         // the turn, if any, that has provided for all that is under the durable horizon
-  Timed timed_;                 // one measurement a round trip (RFC 9260, 6.3.1 C4)
+  GateMark cleared_in_;  // the turn, if any, that has provided for all that is under the durable horizon
+  Timed timed_;          // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
   uint8_t timed_destination_ : 6 = 0;
   bool fast_retransmit_due_ : 1 = false;
   bool position_unknown_ : 1;
-  NextQuestion next_question_ = NextQuestion::kAtTimeout;
-  uint8_t vague_answers_ = 0;
   uint8_t timeouts_of_earliest_ = 0;
   bool timed_out_ = false;  // since the peer last acknowledged anything new
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it

@@ -10,18 +10,15 @@ bool Has(uint8_t destinations, size_t index) { return (destinations >> index & 1
 
 }  // namespace
 
-Outcome Sender::OnSack(const wire::Sack& sack) {
-  if (Outcome outcome = CheckDuplicates(sack)) return outcome;
-  return Acknowledge(sack.cumulative, &sack);
-}
+Outcome Sender::OnSack(const wire::Sack& sack) { return Acknowledge(sack.cumulative, &sack); }
 
 // Where nothing is amiss, only these steps of Acknowledge are left.
 Outcome Sender::OnSackWithoutGaps(wire::Tsn wrapped, uint32_t window) {
   const OutboundPosition& position = tcb_.outbound.position();
   const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
   const bool nothing_amiss = position.acknowledged < cumulative && cumulative < outstanding_.horizon() &&
-                             outstanding_.all_in_flight() && !fast_recovery_until_ && !tcb_.probation.outbound &&
-                             !IsPeerWindowClosed() && window >= tcb_.max_fragment_size();
+                             outstanding_.all_in_flight() && !fast_recovery_until_ && !IsPeerWindowClosed() &&
+                             window >= tcb_.max_fragment_size();
   if (!nothing_amiss) return OnSack({.cumulative = wrapped, .window = window});
   context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
   timeouts_of_earliest_ = 0;
@@ -40,9 +37,6 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   const OutboundPosition& position = tcb_.outbound.position();
   const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
   if (cumulative < position.acknowledged) return std::nullopt;
-  if (tcb_.probation.outbound) {
-    if (Outcome outcome = HearTestimony(cumulative, sack); outcome || context_.common.condemned) return outcome;
-  }
   if (cumulative >= outstanding_.horizon()) {
     // The peer is broken, or we have been deposed and it has heard from our successor. We cannot tell which.
     Ending ending = Ending::Violation("a TSN was acknowledged that was never sent");

@@ -108,25 +108,17 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   const AssertionsThrow never(false);
   const AssociationId id = tcb.id;
   HITLESS_ASSERT(!tcb.is_up() || !MayHaveDealt(id));
-  if ((ending.objection || ending.lets_peer_close) && tcb.state != State::kCookieWait) {
+  if (ending.objection && tcb.state != State::kCookieWait) {
     const Association* const association = Find(id);
     const Route route = RouteOf(tcb, association ? association->paths().Best() : Paths(context(), tcb).Best());
-    Bundler bundler(context(), tcb);
-    if (ending.objection) {
-      bundler.AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
-    } else {
-      bundler.AddChunk(route, wire::ChunkType::kShutdownAck);
-    }
+    Bundler(context(), tcb)
+        .AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
   }
   Report(tcb, ending);
   context().work += work::kOpeningOrClosing;
   if (ending.reason == CloseReason::kShutdown) common_.shutdowns.Add(tcb.identity.key(), common_.now);
   ShardFor(id).Erase(id);
-  const bool has_unsent = tcb.outbound.position().horizon < tcb.outbound.position().next;
-  const bool may_be_undone = common_.may_be_revived && !ending.peer_has_ended_it();
-  common_.has_irrevocable_end |= has_unsent && !may_be_undone && !ending.peer_has_ended_it();
-  RecordClose(tcb, context().recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed,
-              may_be_undone);
+  RecordClose(tcb, context().recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed);
   on_closed_(id);
 }
 

@@ -64,8 +64,7 @@ class alignas(kCacheLine) Shard {
 
  private:
   struct Entry {
-    Entry(Context& context, const Tcb& tcb)
-        : began_in_doubt(tcb.doubts_inbound()), timer(tcb.id.value), association(context, tcb) {}
+    Entry(Context& context, const Tcb& tcb) : timer(tcb.id.value), association(context, tcb) {}
 
     void Prefetch() const {
       PrefetchLine(this);
@@ -73,7 +72,6 @@ class alignas(kCacheLine) Shard {
     }
 
     bool queued = false;
-    const bool began_in_doubt;
     Instant sack_listed_for = kNever;  // in `delayed_sacks_`
     TimerWheel::Timer timer;
     Association association;

@@ -54,9 +54,8 @@ void Shard::DoReferred() {
 
 bool Shard::NeedsLoop(const Tcb& tcb) const {
   const Entry* const entry = entries_.Find(tcb.id);
-  const bool may_be_tied = entry && (entry->began_in_doubt || context_.common.memory.has_borrowers());
-  const bool is_tied = entry ? may_be_tied && entry->association.is_tied_to_others() : tcb.doubts_inbound();
-  return is_tied || tcb.probation.outbound || context_.referrals.Has(tcb.id) || output_.IsAwaitedBySnapshot(tcb);
+  const bool is_tied = entry && context_.common.memory.has_borrowers() && entry->association.is_tied_to_others();
+  return is_tied || context_.referrals.Has(tcb.id) || output_.IsAwaitedBySnapshot(tcb);
 }
 
 void Shard::TakeDealtRefunds() {

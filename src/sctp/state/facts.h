@@ -49,7 +49,7 @@ struct Closed {
   bool inbound_may_be_missing = false;
   bool horizon_unknown = false;  // the state is stale, so any send may have left, and some may be forgotten
   AbortCause cause;
-  bool may_be_undone = false;  // by a WAL that is put back, after which any send may yet leave
+  bool may_be_undone = false;  // Only version 2 sets it. Any send may yet leave.
   bool unconfirmed = false;    // see MayBeMissing::confirmation
   static void Fields(auto& self, auto&& visit) {
     visit(self.id, self.reason, self.inbound_may_be_missing, self.horizon_unknown, self.cause,

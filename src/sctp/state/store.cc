@@ -26,22 +26,6 @@ bool Store::Apply(const Fact& fact, StorePart& part) {
   return std::visit(apply, fact);
 }
 
-void Store::PutOnProbation() {
-  for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
-    // What an earlier resumption left unproven stays so, whatever has been said since.
-    Probation& probation = table_.Find(tcb->id)->probation;
-    probation.inbound = probation.inbound || tcb->state < State::kShutdownReceived;
-    if (probation.inbound) probation.gaps_until = tcb->inbound.received.cumulative() + ReceivedTsns::kMaxAhead;
-    probation.outbound = probation.outbound || !tcb->has_said_goodbye();
-  }
-}
-
-// Even an earlier resumption of this same WAL may have given some out, so the step is random.
-void Store::SkipForgottenIds(Random& random) {
-  next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32);
-  first_since_wal_ = next_id_;
-}
-
 bool Store::On(const Founded& fact) {
   if (fact.next_id == AssociationId{} || (founded() && fact.secret != secret_)) return false;
   secret_ = fact.secret;
@@ -96,7 +80,6 @@ bool Store::On(const Closed& fact) {
   const Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.reason > CloseReason::kOperatorAborted) return false;
   if (tcb->is_up()) {
-    if (tcb->doubts_inbound() && !tcb->held.empty()) orphans_.Add(tcb->application, InfoOf(fact.id), tcb->held);
     const bool horizon_is_final = !fact.horizon_unknown && !fact.may_be_undone;
     const Ring<QueuedSend>& sends = tcb->outbound.sends();
     for (size_t i = 0; i < sends.size(); ++i) {
@@ -243,7 +226,6 @@ std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
                  .queued = tcb->outbound.bytes(),
                  .buffer = tcb->group.send_buffer,
                  .open = tcb->state == State::kEstablished,
-                 .on_probation = tcb->probation.outbound,
                  .last_queued = position.last_queued,
                  .last_confirmed = position.last_confirmed};
 }

@@ -28,10 +28,6 @@ class Store {
   // Completes those facts, before any other is applied.
   void Join(StorePart& part);
 
-  // For a store that was recovered from a WAL, before it has a follower.
-  void PutOnProbation();
-  void SkipForgottenIds(Random& random);
-  // At the end of a snapshot.
   void RestateOrphans(Orphans orphans) { orphans_ = std::move(orphans); }
 
   // These restate a range of payloads by moving them out of an earlier copy, and return false if it does not fit.
@@ -56,8 +52,7 @@ class Store {
     uint16_t streams = 0;
     size_t queued = 0;  // in Charge() units, like the buffer
     size_t buffer = 0;
-    bool open = false;          // still takes sends
-    bool on_probation = false;  // the queue may hold sends whose confirmation the user has had, and we have forgotten
+    bool open = false;  // still takes sends
     RequestNumber last_queued;
     RequestNumber last_confirmed;
   };
@@ -96,11 +91,10 @@ class Store {
   bool founded() const { return next_id_ != AssociationId{}; }
   const Secret& secret() const { return secret_; }
   AssociationId next_id() const { return next_id_; }
-  // A WAL may have forgotten sends to the associations before this one. It is zero if the lineage was never resumed.
+  // Zero, unless a gateway of version 2 has resumed this lineage without proof. It may have forgotten sends to the
+  // associations before this one.
   AssociationId first_since_wal() const { return first_since_wal_; }
-  bool was_resumed() const {
-    return first_since_wal_ != AssociationId{};
-  }  // without proof, at any time in this lineage
+  bool was_resumed() const { return first_since_wal_ != AssociationId{}; }
 
   // Where a peer may still have an association of a lineage that was lost. Each goes when one of ours comes up there.
   const absl::btree_set<PeerEndpoint>& leftovers() const { return leftovers_; }
@@ -188,6 +182,6 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb);
 // because the peer has been told that we have it.
 // `in_doubt` says that the peer may know of more than the store: any send may have left, and messages may be missing.
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt = false, AbortCause cause = {},
-                 bool unconfirmed = false, bool may_be_undone = false);
+                 bool unconfirmed = false);
 
 }  // namespace hitless::sctp

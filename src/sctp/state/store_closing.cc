@@ -17,15 +17,12 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb) {
 }
 
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt, AbortCause cause,
-                 bool unconfirmed, bool may_be_undone) {
-  const bool gaps_in_doubt =
-      reason != CloseReason::kShutdown && tcb.inbound.received.cumulative() < tcb.probation.gaps_until;
+                 bool unconfirmed) {
   const Closed closed{.id = tcb.id,
                       .reason = reason,
-                      .inbound_may_be_missing = in_doubt || tcb.probation.inbound || gaps_in_doubt || !tcb.held.empty(),
-                      .horizon_unknown = in_doubt || tcb.probation.outbound,
+                      .inbound_may_be_missing = in_doubt || !tcb.held.empty(),
+                      .horizon_unknown = in_doubt,
                       .cause = std::move(cause),
-                      .may_be_undone = may_be_undone,
                       .unconfirmed = unconfirmed};
   for (const Extent extent : StrandedMessages(tcb)) recorder.Record(MessageAssembled{tcb.id, extent});
   recorder.Record(closed);

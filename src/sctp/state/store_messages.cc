@@ -9,7 +9,6 @@ bool Fits(const Tcb& tcb, uint16_t stream, const Payload& payload) {
 
 bool Receive(Tcb& tcb, Tsn tsn) {
   if (!tcb.inbound.received.CanAdd(tsn)) return false;
-  if (tsn == tcb.inbound.received.cumulative().next()) tcb.probation.inbound = false;
   tcb.inbound.received.Add(tsn);
   return true;
 }
@@ -168,12 +167,8 @@ bool Store::On(const SendRestated& fact) {
 }
 
 bool Store::On(const HorizonMoved& fact, StorePart* part) {
-  Tcb* const tcb = table_.Find(fact.id);
-  if (!ChangeSendQueue(
-          tcb, [&](SendQueue& queue) { return queue.MoveHorizon(fact.horizon); }, part))
-    return false;
-  tcb->probation.outbound = false;
-  return true;
+  return ChangeSendQueue(
+      table_.Find(fact.id), [&](SendQueue& queue) { return queue.MoveHorizon(fact.horizon); }, part);
 }
 
 bool Store::On(const SendsAcknowledged& fact, StorePart* part) {

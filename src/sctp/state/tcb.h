@@ -20,34 +20,21 @@ struct InboundPosition {
   static void Fields(auto& self, auto&& visit) { visit(self.received, self.next_ssn); }
 };
 
-// A WAL that was put back or cut short looks whole. So each direction of an association that is resumed from one is
-// on probation, until the peer shows that it stands where the WAL says.
-struct Probation {
-  bool inbound = false;   // until the cumulative TSN advances: the peer would not send that TSN if we had SACKed it
-  bool outbound = false;  // until the next HorizonMoved
-  // A forgotten gap block can have reached this far. The peer sends that data again, unless the association fails
-  // first.
-  Tsn gaps_until;
-
-  friend bool operator==(const Probation&, const Probation&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.inbound, self.outbound, self.gaps_until); }
-};
-
 // An association without its payloads. Its size does not depend on how much is held.
 struct Image {
   Control control;
   InboundPosition inbound;
   OutboundPosition outbound;
-  Probation probation;
 
   bool IsValid() const {
     return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.size() <= UINT16_MAX &&
            outbound.IsValid();
   }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.control, self.inbound, self.outbound, Appended(self.probation),
-          Appended(self.control.addresses.translated), Appended(self.control.lowered_mtu),
-          Appended(self.control.newest_refused), Appended(self.control.steering.is_usrsctp));
+    std::array<uint8_t, 10> unused{};
+    visit(self.control, self.inbound, self.outbound, Appended(unused), Appended(self.control.addresses.translated),
+          Appended(self.control.lowered_mtu), Appended(self.control.newest_refused),
+          Appended(self.control.steering.is_usrsctp));
   }
 };
 
@@ -63,18 +50,15 @@ struct Tcb : Control {
   explicit Tcb(const Image& image)
       : Control(image.control),
         outbound_streams(static_cast<uint16_t>(image.outbound.next_ssn.size())),
-        probation(image.probation),
         inbound(image.inbound),
         outbound(image.outbound, max_fragment_size()) {}
 
-  bool doubts_inbound() const { return probation.inbound || inbound.received.cumulative() < probation.gaps_until; }
-  Image ToImage() const { return {*this, inbound, outbound.position(), probation}; }
+  Image ToImage() const { return {*this, inbound, outbound.position()}; }
   // The same, into memory that `image` has already.
   void CopyTo(Image& image) const {
     image.control = *this;
     image.inbound = inbound;
     image.outbound = outbound.position();
-    image.probation = probation;
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
@@ -85,7 +69,7 @@ struct Tcb : Control {
   void PrefetchForWindow() const {
     PrefetchLine(&peer.limits.receive_memory);
     PrefetchLine(&group.receive_window);
-    PrefetchMembers(&account, &probation);
+    PrefetchMembers(&account, &inbound);
   }
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
@@ -97,7 +81,6 @@ struct Tcb : Control {
   uint8_t half_buffer_bits = std::bit_width(group.send_buffer / 2);
   bool has_long_send_queue = false;  // Its size needs more bits than that.
   ReassemblyQueue held;
-  Probation probation;
   InboundPosition inbound;
   SendQueue outbound;
   Unread unread;

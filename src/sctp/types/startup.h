@@ -7,9 +7,6 @@
 
 namespace hitless::sctp {
 
-// The longest that we take a packet to live. A router holds one for 3 s while it asks for the next hop's address.
-inline constexpr Duration kLongestPacketLife = 4s;
-
 using Ways = std::set<std::pair<IpAddress, IpAddress>>;  // each from an address of ours to one of a peer's
 
 // What an engine is told of how its node came to be primary. Times count from the engine's start.
@@ -21,7 +18,6 @@ struct Startup {
   bool expects_leftovers = false;
   bool is_first = false;         // No state is known to be lost, but the pair may be replacing another endpoint.
   bool has_predecessor = false;  // in this lineage, whose cookies are good
-  bool from_wal = false;         // which may lack its last moments
   // We get every packet that the peers have sent and that the store does not show: by shadowing, or from a predecessor
   // that lives. So we know where each peer stands, and no peer waits to hear from us.
   bool missed_no_packets = false;

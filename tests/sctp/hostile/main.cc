@@ -95,7 +95,7 @@ class Game {
 
   void Play() {
     const int percent_by_peers = 30 + dice_.Below(55), percent_flushed = dice_.OneOf({50, 90, 100});
-    for (int moves = 0; moves < 600 && !gateway_.engine().condemned(); ++moves) {
+    for (int moves = 0; moves < 600; ++moves) {
       dice_.Percent(percent_by_peers) ? MovePeer() : MoveGateway();
       if (dice_.Percent(percent_flushed)) gateway_.Flush();
       Collect();
@@ -112,7 +112,7 @@ class Game {
   // That must end each association of theirs which this side can probe.
   void FallSilent() {
     const Config& config = gateway_.config;
-    if (gateway_.engine().condemned() || config.listeners[1].group.association_max_retransmissions >= 100) return;
+    if (config.listeners[1].group.association_max_retransmissions >= 100) return;
     const AssociationId first_later = gateway_.store().next_id();
     for (int minute = 0; minute < 30; ++minute) {
       gateway_.Advance(1min);
@@ -205,7 +205,6 @@ class Game {
 
   void ReplacePrimary() {
     StopFollowing();
-    if (resumes_ && dice_.Percent(50)) return gateway_.ResumeFromWal({.from_wal = true});
     gateway_.HandOver({.steer_after = dice_.OneOf<Duration>({0ms, 500ms}),
                        .expects_leftovers = dice_.Percent(10),
                        .missed_no_packets = dice_.Percent(50)});
@@ -265,7 +264,6 @@ class Game {
   std::array<HostilePeer, 2> peers_{HostilePeer(gateway_, dice_, 0, std::bind_front(&Game::Deliver, this)),
                                     HostilePeer(gateway_, dice_, 1, std::bind_front(&Game::Deliver, this))};
   Habits moves_{dice_, 8};
-  const bool resumes_ = dice_.Percent(20);
   bool reader_has_paused_ = false;
   std::unique_ptr<Replica> follower_;
   std::optional<Snapshot> snapshot_;

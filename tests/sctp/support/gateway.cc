@@ -163,13 +163,6 @@ void Gateway::Promote(const Startup& startup) {
   StartEngine(startup);
 }
 
-void Gateway::ResumeFromWal(const Startup& startup) {
-  engine_->Settle();
-  standby_->store.PutOnProbation();
-  standby_->store.SkipForgottenIds(*this);
-  Promote(startup);
-}
-
 void Gateway::StopReading() { primary_->inbox.reading = standby_->inbox.reading = false; }
 
 void Gateway::Read(AssociationId id, size_t bytes) {

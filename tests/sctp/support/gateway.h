@@ -85,9 +85,6 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
   // Packets of an unfinished turn are lost with the old primary.
   void HandOver(const Startup& startup = {});
 
-  // The primary restarts from a WAL that holds its store as it is now.
-  void ResumeFromWal(const Startup& startup = {});
-
   void StopReading();
   void ResumeReading();
   // Meanwhile the application reads so much, in Charge() units.

@@ -35,7 +35,6 @@ class Copies {
   void OnEpochBegan(const Gateway& primary);
 
  private:
-  bool NobodyCouldTell(const Lineage& lineage, pair::LogStamp inherited) const;
   struct Term {
     const Gateway* primary = nullptr;
     std::set<TransactionNumber> inherited;  // of those that were not known to be real

@@ -33,7 +33,6 @@ Gateway::Gateway(Machine& machine)
       std::make_unique<node::Node>(DrawShards(machine.config), static_cast<node::Environment&>(*this), machine.now());
   node_->SetVoucherKeys({sctp::Secret{1}});
   death_notice_ = node_->DeathNotice();
-  node_->RecallBoot(machine.booted_at);
   node_->RecallRevealed(machine.revealed);
   if (machine.processor.is_modelled()) socket_buffer_ = 20'000;
   machine.disk.spools.before_removal = [&machine](const std::string& name) {

@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580012;
+inline constexpr uint32_t kChannelVersion = 0x48580020;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -84,20 +84,13 @@ struct Inbound {
   bool ends_gracefully = false;  // a notification that says so, which is withheld like a message
 };
 
-// The message that a thread has read last, if it has neither written nor come back to wait since.
-struct Turn {
-  uint64_t serial = 0;  // zero if there is none
-  sctp_assoc_t association = 0;
-  uint32_t holds_others = 0;  // nonzero if the thread has not written once for each of its earlier reads
-};
-
 struct Outbound {
   uint32_t version = kChannelVersion;  // tells a record from bytes that have not passed through the library
   uint32_t size = 0;
   sctp_sndrcvinfo info{};
   uint64_t step = 0;        // of Commons::steps, taken before the write
   uint32_t by_address = 0;  // nonzero if it is for the peer, whichever association that has
-  Turn turn;
+  uint64_t done = 0;        // of a cell with no size: the serial of a message that the program has finished
 };
 
 using WriteOutbox = Outbox<Outbound>;
@@ -119,9 +112,8 @@ class Latch {
 };
 
 // A thread that has been given a message, and has not come back to wait for the next.
-struct alignas(8) Work {
-  pid_t thread = 0;     // zero while the entry is free
-  uint32_t socket = 0;  // the slot of the one that it has read
+struct Work {
+  pid_t thread = 0;  // zero while the entry is free
 };
 
 // A Unix socket polls writable unless a quarter of its buffer is in use. An SCTP socket must not do so while it
@@ -206,12 +198,8 @@ struct SocketSlot {
   std::atomic<uint32_t> sleepers;          // threads that wait in a receive
   pthread_mutex_t reading;                 // robust, and shared between processes
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
-  std::atomic<uint64_t> last_read_began;   // in that step; it is stored only after `last_read`
   std::atomic<uint32_t> offset;            // how much it has had of the next
   std::atomic<bool> peeked;                // at the next
-  std::atomic<uint64_t> batch;             // that the last message went into; see Commons::batches
-  std::atomic<uint64_t> batch_from;        // the first serial of this socket in that batch
-  std::atomic<bool> was_empty;  // at the last receive, so a thread that never waits has come round to it again
   // The socket holds at least so many records. Each is a message of at most that size, unless the size is kMixed.
   static constexpr uint32_t kMixed = UINT32_MAX;
   std::atomic<int32_t> records;
@@ -261,13 +249,8 @@ struct Commons {
   std::atomic<bool> muted;   // the associations are another's, or about to be
   std::atomic<uint32_t> at_work_used;  // no entry beyond these has been
   std::array<std::atomic<Work>, 1 << 14> at_work;
-  // For each of those, its *batch*: what the thread has read since it last offered to wait. A batch is named by the
-  // serial of its first message.
-  std::array<std::atomic<uint64_t>, 1 << 14> batches;
-  std::atomic<bool> has_goroutines;  // so the way in which a thread waits says nothing of what it holds
   std::atomic<uint32_t> forks;
-  std::atomic<uint32_t> waits;       // counts each time that a thread is about to sleep until the sidecar answers
-  std::atomic<uint32_t> late_sends;  // that have failed since their association was ending; the sidecar resets it
+  std::atomic<uint32_t> waits;  // counts each time that a thread is about to sleep until the sidecar answers
   std::array<std::atomic<uint64_t>, kSlots / 64> written;
 
   FenceCommons fence;
@@ -305,7 +288,8 @@ enum class Call : uint32_t {
   kFence,          // answered once all writes so far are safe, or never will be
   kJoin,           // this process is about to read or send for the first time
   kAwaitInput,     // a value of Commons::feeds; the connection is closed once that has changed
-  kExit,           // whether it has finished all its messages
+  kExit,           // whether its status is 0, and none of its other threads is at work
+  kDone,           // the serial of a message that the program has finished, as the argument
   kConfirmCloses,  // this process exits with the status 0, so it has meant its closes
 };
 

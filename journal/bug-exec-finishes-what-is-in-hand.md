@@ -1,5 +1,7 @@
 # `hitless exec`: an answer finished a message that the program still had
 
+[Receipts](exec-receipts.md) have replaced what this entry decides about which messages are finished, set aside or forwarded again.
+
 **Mended.** A message stays unfinished while a thread, or a helper behind a queue or a pipe, has it in hand.
 
 **Found by** the outside test of `hitless exec`, whose programs keep a store of their own.

@@ -1,5 +1,7 @@
 # `hitless exec`: a wrong guess destroyed a message
 
+[Receipts](exec-receipts.md) have replaced what this entry decides about which messages are finished, set aside or forwarded again.
+
 **Decision.** The pair keeps a copy of every read. Inference still decides what a successor reads and what is set aside, but it frees no last copy.
 Only the living sidecar releases copies, so every kind of end keeps them with no code for that end.
 

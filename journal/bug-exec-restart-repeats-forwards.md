@@ -1,5 +1,7 @@
 # `hitless exec`: a planned restart of a relay had requests served twice
 
+[Receipts](exec-receipts.md) have replaced what this entry decides about which messages are finished, set aside or forwarded again.
+
 **Found by** the outside test of the clients, with freeDiameterd through three planned restarts. Each second copy has the T flag, and the client gets one answer.
 
 ## Two hosts with one identifier: mended

@@ -1,5 +1,7 @@
 # A thread that sleeps over a message loses it, or has hundreds set aside
 
+[Receipts](exec-receipts.md) have replaced what this entry decides about which messages are finished, set aside or forwarded again.
+
 Found by an independent test of `hitless exec`. Status: the loss is [mended](exec-unanswered-reads.md). More is still set aside than was held.
 
 **To reproduce.** Run each server below under `hitless exec` with three associations and 500 messages/s in all. Kill it six times, about 0.2 s apart, and compare the answers with `hitless exec aside export`.

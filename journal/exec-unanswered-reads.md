@@ -1,5 +1,7 @@
 # `hitless exec`: a read is finished by its answer, and not by a rest alone
 
+[Receipts](exec-receipts.md) have replaced what this entry decides about which messages are finished, set aside or forwarded again.
+
 **Decision.** A message stays with the pair until the program has rested and has written as many messages as it has read. If the program ends first, the message is set aside by name.
 One that must leave the receive window before that is parked with the pair, and is no longer written off.
 

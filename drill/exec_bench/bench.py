@@ -31,6 +31,8 @@ from pair import HOSTS, Pair, child_of, shell, until
 
 Result = dict[str, Any]
 LEDGER_PORT = 7001
+CONTRACTS = {program: ["--finished-by", "rest"] for program in ("echo", "m3ua", "guide", "ngap")}
+CONTRACTS["diameter"] = ["--finished-by", "answer"]
 # It acknowledges each line once that is in the file.
 LEDGER_SERVER = f"""
 import os, socketserver, sys
@@ -62,6 +64,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--room", help="gives each gateway a file system of that size in memory, as 2G")
     parser.add_argument("--sidecar", type=Path, help="another hitless-exec, to compare with")
     parser.add_argument("--option", action="append", default=[], help="for hitless exec, as --option=--cold-standby")
+    parser.add_argument("--no-contract", action="store_true", help="declare none, as for a sidecar of 2.0.1")
     parser.add_argument("--seconds", type=float, default=3, help="of a measurement")
     parser.add_argument("--between", type=float, default=0.3, help="seconds from a recovery to the next fault")
     parser.add_argument("--patience", type=float, default=10, help="a silence after which the rest counts as lost")
@@ -256,6 +259,8 @@ def main() -> int:
         os.execvp("unshare", ["unshare", *isolation, sys.executable, "-B", *sys.argv])
     with tempfile.TemporaryDirectory(dir=options.disk) as disk:
         sidecar = [options.sidecar or options.bin / "hitless-exec", *options.option]
+        if not options.no_contract:
+            sidecar += CONTRACTS[options.program]
         sidecar += ["--on-succession", "keep"] * (options.program == "ngap" and not options.sidecar)  # It has no UEs.
         if options.room:
             shell("; ".join(f"mount -m -t tmpfs -o size={options.room} state {disk}/{host}" for host in HOSTS))

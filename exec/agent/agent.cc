@@ -218,7 +218,6 @@ Result Agent::Adopt(int descriptor) {
   Enclosure enclosure;
   enclosure.Enclose(message, descriptor);
   if (const Result sent = RawSend(descriptors_.get(), &message, MSG_NOSIGNAL); sent < 0) return Owned{descriptor}, sent;
-  TheCommons().has_goroutines = true;
   ++handle->slot().sleepers;  // Or the sidecar would not wake us for an end that is no error.
   sockets_.emplace(descriptor, Socket{*handle});
   Watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLET);

@@ -224,10 +224,13 @@ std::string_view Effects::EscapeOf(const seccomp_notif& call) {
   }
 }
 
-// The filter passes mappings that are private or anonymous. One that may only be read can be made writable later.
+// The filter passes mappings that are private or anonymous. One of /dev/zero, as Kamailio makes, is anonymous too.
+// One that may only be read can be made writable later.
 // A compiler such as Erlang's keeps its code in a memory file, which it maps once to run it and once to write it.
 bool Effects::MapsSharedFile(const seccomp_notif& call) {
   const std::string link = PathOf(ThreadOf(call), IntegerOf(call, 4));
+  if (struct stat file{}; stat(link.c_str(), &file) == 0 && S_ISCHR(file.st_mode) && file.st_rdev == makedev(1, 5))
+    return false;
   std::error_code error;
   if ((IntegerOf(call, 2) & PROT_EXEC) != 0 && fs::read_symlink(link, error).native().starts_with("/memfd:")) {
     own_memory_.insert(IdentityAt(link));

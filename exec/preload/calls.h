@@ -25,15 +25,11 @@ Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_err
 Result NextSize(const Handle& handle);  // FIONREAD
 
 // work.cc: whether this thread has read a message, and has not come back to wait for the next.
-void BeginWork(uint32_t socket);
-void AddToBatch(SocketSlot& slot, uint64_t serial);
-void EndBatch();
+void BeginWork();
 bool IsAtWork();
 void EndWork();
-std::atomic<Work>* PassWorkOn();         // It lasts until the caller clears that entry. Null if there is none.
-void BeginTurn(const Inbound& message);  // It has had the whole of that.
-const Turn& CurrentTurn();
-void EndTurn();  // It has written.
+std::atomic<Work>* PassWorkOn();  // It lasts until the caller clears that entry. Null if there is none.
+void NoteRead(uint64_t serial);   // It has had the whole of that message.
 void ForgetWorkBeforeExec();
 // Before this process reads or sends, so that the sidecar will notice if it dies.
 void Join();

@@ -164,14 +164,11 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
       Remove(handle, header);
       continue;
     }
-    if (is_message) BeginWork(handle.index);
+    if (is_message) BeginWork();
     const bool whole = offset + size == header.size;
     if ((flags & MSG_PEEK) == 0 && whole) {
-      const uint64_t step = TheCommons().steps;
-      if (is_message) AddToBatch(slot, header.serial);
       Remove(handle, header, takes);
-      slot.last_read_began.store(step, std::memory_order_release);
-      if (is_message) BeginTurn(header);
+      if (is_message) NoteRead(header.serial);
       TrimIfAsked(handle);
     }
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
@@ -192,14 +189,12 @@ Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_err
   if ((flags & MSG_ERRQUEUE) != 0) return -EAGAIN;
   Join();
   slot.awaits_first_receive.store(false, std::memory_order_release);
-  if (IsAtWork() && slot.offset == 0 && !slot.peeked && !MustNotWait(handle.descriptor, flags)) EndBatch();
   for (;;) {
     // These two are set once all that comes before them has been written, so they count only if we saw them first.
     const bool idle = slot.idle;
     const bool failed = slot.error != 0;
     const Result result = TakeNext(handle, message, flags, leaves_error);
     if (result != -EAGAIN && result != -ESHUTDOWN) return result;
-    slot.was_empty.store(true, std::memory_order_release);
     if ((slot.idle && !idle) || (slot.error != 0 && !failed)) continue;
     if (IsAtWork() && !MustNotWait(handle.descriptor, flags)) EndWork();
     if (TheCommons().paused && (idle || failed || result == -ESHUTDOWN)) {

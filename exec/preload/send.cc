@@ -108,7 +108,7 @@ Answer AskUntilKnown(const Handle& handle, const Question& question) {
   const bool was_at_work = IsAtWork();
   Answer answer = Ask(handle, question);
   for (int naps = 0; naps < kMostNaps && answer.reply.error == EINPROGRESS; ++naps) {
-    if (!IsAtWork()) BeginWork(handle.index);
+    if (!IsAtWork()) BeginWork();
     syscall(SYS_nanosleep, &kNap, nullptr);
     answer = Ask(handle, question);
   }
@@ -171,7 +171,8 @@ bool IsReadable(const iovec& buffer) {
   const int saved = errno;
   const auto first = reinterpret_cast<uintptr_t>(buffer.iov_base);
   bool is_readable = first >= kSmallestPage && first + buffer.iov_len >= first;
-  for (uintptr_t page = first - first % kSmallestPage; is_readable && page < first + buffer.iov_len; page += kSmallestPage)
+  for (uintptr_t page = first - first % kSmallestPage; is_readable && page < first + buffer.iov_len;
+       page += kSmallestPage)
     is_readable = Checked(syscall(SYS_rt_sigprocmask, kInvalidOrder, page, nullptr, _NSIG / 8)) != -EFAULT;
   errno = saved;
   return is_readable;
@@ -269,11 +270,9 @@ Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> b
   const bool is_fenced = commons.fences_sends;
   Cell* const cell = ClaimCell(handle, header, buffers);
   header.step = ++commons.steps;
-  header.turn = CurrentTurn();
   const Result written =
       cell ? Post(handle, *cell, header, buffers, is_fenced) : WriteToSocket(handle, header, buffers, flags);
   if (written < 0) return written;
-  EndTurn();
   ++commons.steps;
   if (commons.muted) return -ECONNRESET;
 
@@ -338,25 +337,10 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   return written;
 }
 
-// A write that comes too late for the association of the thread's last read is still its answer. An empty cell says so.
-void NoteLateSend() {
-  Commons& commons = TheCommons();
-  ++commons.late_sends;
-  const Turn& last = CurrentTurn();
-  const AssociationSlot& asker = commons.SlotOf(last.association);
-  if (last.serial == 0 || (asker.id == last.association && !asker.closing)) return;
-  if (Cell* const cell = commons.outbox.Claim()) {
-    cell->header = {.turn = last};
-    commons.outbox.PostQuietly(*cell);
-  }
-  EndTurn();
-}
-
 }  // namespace
 
 Result Send(const Handle& handle, const msghdr& message, int flags) {
   const Result result = Submit(handle, message, flags);
-  if (result == -EPIPE || result == -ESHUTDOWN) NoteLateSend();
   if (result != -EPIPE) return result;
   handle.slot().has_refused_send = true;
   if (const int error = handle.slot().early_error.exchange(0)) return -error;

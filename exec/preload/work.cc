@@ -1,5 +1,5 @@
-// Tells the sidecar what it cannot see from outside: which threads are in the middle of a message, and whether a
-// process that ends has finished its messages.
+// Tells the sidecar what it cannot see from outside: which threads are in the middle of a message, which messages the
+// program says that it has finished, and whether a process ends in good order.
 #include <csignal>
 #include <cstdlib>
 
@@ -10,14 +10,11 @@ namespace {
 
 thread_local std::atomic<Work>* work_entry = nullptr;
 thread_local pid_t working_thread = 0;
-thread_local Turn turn;
-thread_local uint64_t unanswered_reads = 0, reads_in_a_row = 0;
+thread_local uint64_t last_read = 0;
 std::atomic<pid_t> joined = 0;  // A child of vfork shares this with its parent.
 std::atomic<bool> has_closed = false;
 
 std::span<std::atomic<Work>> EntriesUsed() { return std::span(TheCommons().at_work).first(TheCommons().at_work_used); }
-
-std::atomic<uint64_t>& OwnBatch() { return TheCommons().batches[work_entry - TheCommons().at_work.data()]; }
 
 void NoteExit(int status) {
   if (status == 0 && has_closed) Ask({}, {Call::kConfirmCloses});
@@ -41,6 +38,17 @@ void NoteExit(int status) {
   on_exit([](int status, void*) { NoteExit(status); }, nullptr);
 }
 
+// It takes a step as a write does, so the commit that has it has the thread's earlier writes too.
+void SayDone(uint64_t serial) {
+  if (serial == 0 || !HasSidecar() || (HasCommons() && TheCommons().muted)) return;
+  WriteOutbox::Cell* const cell = HasCommons() ? TheCommons().outbox.Claim() : nullptr;
+  if (!cell) return void(Ask({}, {.call = Call::kDone, .argument = std::as_bytes(std::span(&serial, 1))}));
+  cell->receipt = WriteOutbox::Receipt::kUnwanted;
+  cell->header = {.step = ++TheCommons().steps, .done = serial};
+  TheCommons().outbox.PostQuietly(*cell);
+  ++TheCommons().steps;
+}
+
 }  // namespace
 
 void Join() {
@@ -51,8 +59,8 @@ void Join() {
 
 void NoteClose() { has_closed = true; }
 
-void BeginWork(uint32_t socket) {
-  if (work_entry) return work_entry->store({working_thread, socket});
+void BeginWork() {
+  if (work_entry) return work_entry->store({working_thread});
   working_thread = ThreadId();
   Commons& commons = TheCommons();
   for (uint32_t index = 0; index < commons.at_work.size(); ++index) {
@@ -60,24 +68,10 @@ void BeginWork(uint32_t socket) {
     std::atomic<uint32_t>& used = commons.at_work_used;
     for (uint32_t before = used; before <= index && !used.compare_exchange_weak(before, index + 1);) {
     }
-    if (Work none; !commons.at_work[index].compare_exchange_strong(none, {working_thread, socket})) continue;
+    if (Work none; !commons.at_work[index].compare_exchange_strong(none, {working_thread})) continue;
     work_entry = &commons.at_work[index];
-    return EndBatch();
+    return;
   }
-}
-
-void AddToBatch(SocketSlot& slot, uint64_t serial) {
-  if (!work_entry) return;
-  std::atomic<uint64_t>& batch = OwnBatch();
-  if (batch == 0) batch.store(serial, std::memory_order_release);
-  if (slot.batch == batch && !slot.was_empty) return;
-  slot.was_empty.store(false, std::memory_order_release);
-  slot.batch.store(batch, std::memory_order_release);
-  slot.batch_from.store(serial, std::memory_order_release);
-}
-
-void EndBatch() {
-  if (work_entry) OwnBatch().store(0, std::memory_order_release);
 }
 
 bool IsAtWork() { return work_entry != nullptr; }
@@ -90,25 +84,9 @@ void EndWork() {
   }
 }
 
-std::atomic<Work>* PassWorkOn() {
-  turn = {};
-  return std::exchange(work_entry, nullptr);
-}
+std::atomic<Work>* PassWorkOn() { return std::exchange(work_entry, nullptr); }
 
-// A thread that reads several messages in a row collects them, so its next write may answer any.
-void BeginTurn(const Inbound& message) {
-  constexpr uint64_t kMostInARow = 3;
-  turn = {message.serial, message.info.sinfo_assoc_id, unanswered_reads++ != 0};
-  if (++reads_in_a_row > kMostInARow) turn = {};
-}
-
-const Turn& CurrentTurn() { return turn; }
-
-void EndTurn() {
-  turn = {};
-  reads_in_a_row = 0;
-  unanswered_reads -= unanswered_reads != 0 ? 1 : 0;
-}
+void NoteRead(uint64_t serial) { last_read = serial; }
 
 void ForgetWorkBeforeExec() {
   for (std::atomic<Work>& entry : EntriesUsed()) {
@@ -120,6 +98,14 @@ void ForgetWorkBeforeExec() {
 
 #pragma GCC visibility push(default)
 extern "C" {
+
+uint64_t hitless_last_read() { return hitless::exec::last_read; }
+
+void hitless_done(uint64_t read) {
+  const int saved = errno;
+  hitless::exec::SayDone(read);
+  errno = saved;
+}
 
 void _exit(int status) {
   hitless::exec::NoteExit(status);

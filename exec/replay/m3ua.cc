@@ -173,15 +173,10 @@ Move ClassifyM3ua(ByteView message) {
 }
 
 // 3.3.1: the point codes and the user's message. The routing context differs from link to link.
-uint64_t ContentOf(Protocol protocol, ByteView message) {
-  constexpr uint32_t kProtocolData = 0x0210;
-  if (protocol != Protocol::kM3ua || message.size() < kM3uaHeaderSize) return 0;
-  uint64_t content = 0;
-  EachParameter(message.subspan(kM3uaHeaderSize), [&](uint32_t tag, ByteView value) {
-    const std::string_view bytes(reinterpret_cast<const char*>(value.data()), value.size());
-    if (tag == kProtocolData) content = std::hash<std::string_view>{}(bytes);
-  });
-  return content;
+ByteView ProtocolDataOf(ByteView message) {
+  constexpr uint32_t kPayloadData = 0x0101, kProtocolData = 0x0210;
+  const std::vector<ByteView> values = ValuesIn(message, kPayloadData, kProtocolData);
+  return values.empty() ? ByteView() : values.front();
 }
 
 std::vector<Grant> GrantsIn(ByteView response) {

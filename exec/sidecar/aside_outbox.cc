@@ -11,10 +11,6 @@ constexpr Duration kLookAtFileEvery = 1s;
 
 }  // namespace
 
-void AsideOutbox::Add(std::vector<aside::Item> items, bool are_parked) {
-  AddInPieces(std::move(items), {.change = {.are_parked = are_parked}});
-}
-
 void AsideOutbox::AddInPieces(std::vector<aside::Item> items, const Request& pattern) {
   for (auto next = items.begin(); next != items.end();) {
     Request request = pattern;
@@ -60,7 +56,6 @@ void AsideOutbox::PutOnFile(Request& request) {
         fmt::format("The pair does not take messages that are set aside, so they wait in {}. See `hitless exec aside`.",
                     context_.settings.aside_file));
   }
-  if (request.change.are_parked) return;  // They come here again, unless they are finished.
   has_failed_ = true;
   Log("Cannot set {} messages aside ({}). `hitless mailbox import` takes them from these lines:", items.size(),
       std::string(status.message()));

@@ -15,7 +15,7 @@ class AsideOutbox {
  public:
   explicit AsideOutbox(Context& context) : context_(context) {}
 
-  void Add(std::vector<aside::Item> items, bool are_parked);
+  void Add(std::vector<aside::Item> items) { AddInPieces(std::move(items), {}); }
   void Withdraw(const std::vector<std::string>& names);
   void Turn();
   void PassFileOn();

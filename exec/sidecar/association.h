@@ -11,7 +11,6 @@
 #include "sidecar/addresses.h"
 #include "sidecar/reads.h"
 #include "sidecar/system.h"
-#include "sidecar/unanswered.h"
 
 namespace hitless::exec {
 
@@ -23,9 +22,9 @@ struct Write {
   uint64_t step = 0;
   Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
   bool by_address = false;
-  bool early = false;        // its send has returned during the handshake
-  bool is_sidecars = false;  // so it answers nothing that the program has read
-  Turn turn;
+  bool early = false;          // its send has returned during the handshake
+  bool is_sidecars = false;    // so it answers nothing that the program has read
+  OpenReads::Id forwards = 0;  // the Diameter request that it passes on
 
   size_t charge() const { return payload.size() + sizeof *this; }
 };
@@ -77,7 +76,6 @@ struct Association : std::enable_shared_from_this<Association> {
     return Recognize(payload, payload_protocol, up.local_port, up.peer_port);
   }
   std::string Describe() const { return fmt::format("{} port {}", peers.front().ToString(), up.peer_port); }
-  uint32_t last_slot() const { return last_socket ? last_socket->first : 0; }
   bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
   bool Lists(const IpAddress& ip) const { return std::ranges::find(peers, ip) != peers.end(); }
   const client::PathFigures* PathTo(const IpAddress& ip) const {
@@ -155,14 +153,11 @@ struct Association : std::enable_shared_from_this<Association> {
   std::vector<uint64_t> overtaking;  // events without a record, each consumed once the records before it are
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   bool lost = false;                 // with the gateway's state, so no successor can get its messages
-  bool is_read_since_rest = false;
-  bool has_answered_requests = false;  // that may not be finished
-  bool has_backlog = false;            // so the Inflow will come back to it
-  uint64_t cleared_through = 0;        // see Clearance
+  bool has_backlog = false;          // so the Inflow will come back to it
+  uint64_t cleared_through = 0;      // see Clearance
   size_t clearance_window = 0;
   Reads reads;
   Dues dues;
-  Unanswered unanswered;  // as if each answer went back the way that its request came
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
   std::optional<Reset> reset;

@@ -61,6 +61,12 @@ void Calls::OnVisit(Visit visit) {
     case Call::kJoin:
       if (!context_.threads.Join(visit.process)) context_.commits.OnProcessDied();
       return;
+    case Call::kDone: {
+      uint64_t serial = 0;
+      Decoder{visit.argument}(serial);
+      context_.receipts.OnDone(serial, ++context_.commons.steps);
+      return visit.caller.Finish();
+    }
     case Call::kConfirmCloses:
       context_.closes.CarryOutThoseOf(visit.process);
       return visit.caller.Finish();

@@ -14,12 +14,13 @@ constexpr Duration kQuickestLookForRest = 200us;
 }  // namespace
 
 // A client that gives up a query closes and fails too, and its next run must not take the late answer for its own. But
-// one that has opened a session, as an ASP or a Diameter node does, is there to stay.
+// one that has opened a session, as an ASP or a Diameter node does, is there to stay. So is one with a contract.
 bool Closes::MayPutOff(const Socket& socket) const {
   const bool has_dialled = socket.state != Socket::State::kListening && socket.asked_at != kLongAgo;
   const auto has_session = [](const auto& entry) { return entry.second->transcript.opens_session(); };
   const bool may_have_queried = socket.associations.empty() || !std::ranges::all_of(socket.associations, has_session);
-  return !(has_dialled && may_have_queried) && context_.can_commit() && !context_.settings.close_on_exit;
+  const bool may_be_tool = has_dialled && may_have_queried && !context_.settings.contract.is_declared();
+  return !may_be_tool && context_.can_commit() && !context_.settings.close_on_exit;
 }
 
 void Closes::Add(Pending close) {

@@ -18,8 +18,6 @@ constexpr Duration kDeathSpreadsWithin = 50ms;
 constexpr Duration kHungAfter = 1s;
 constexpr Duration kRetryAfter = 1ms;
 constexpr Duration kStalledAfter = 20ms;
-constexpr Duration kRequestsLast = 30s;  // RFC 3539's watchdog
-constexpr Commits::Mark kBarred = UINT64_MAX;
 
 void ListUndone(const Association& association, size_t reads, std::span<const Write> writes, size_t& lines_left) {
   constexpr size_t kBytesShown = 16;
@@ -42,33 +40,19 @@ Commits::Commits(Context& context)
   context.commons.fences_sends = context.settings.fence_every_send;
 }
 
-void Commits::LiftBarIfDue() {
-  if (barred_until_ && context_.now >= *barred_until_ && context_.succession.is_owner()) barred_until_.reset();
-}
-
 Commits::Mark Commits::Await(Urgency urgency) {
-  LiftBarIfDue();
-  if (urgency == Urgency::kEffect && barred_until_) return kBarred;
   is_effect_due_ |= urgency == Urgency::kEffect;
   if (urgency == Urgency::kEffect) {
     const bool has_open_sends = HasOpenSends();
     const bool has_answered = std::exchange(written_at_effect_, written_) != written_;
     const bool waits_for_reads_alone = has_had_effect_ && !has_answered && sees_effects_ && !has_open_sends;
     const Mark mark = Hurry();
-    last_effect_ = mark;
-    LookForHelpers();
     if (waits_for_reads_alone && context_.succession.Is<Serving>()) context_.inflow.MarkUnread();
     return mark;
   }
   const Mark mark = context_.commons.steps;
   if (mark > committed_) output_since_ = std::min(output_since_, context_.now);
   return mark;
-}
-
-// When an effect begins to wait, and again when it is released, since a reader may be at work at either moment.
-void Commits::LookForHelpers() {
-  if (cadence_.is_clear() && !context_.unfinished.balance().has_unrested()) return;
-  context_.unfinished.hands().OnEffect(context_.now, waits_.size());
 }
 
 // It takes a step of its own, since an effect exposes open requests even if the program has done nothing else.
@@ -87,7 +71,7 @@ Commits::Mark Commits::Hasten() {
 }
 
 Commits::Fate Commits::FateOf(Mark mark) const {
-  if (mark == kBarred || (mark > void_.first && mark <= void_.second)) return Fate::kVoid;
+  if (mark > void_.first && mark <= void_.second) return Fate::kVoid;
   return mark <= safe_ ? Fate::kSafe : Fate::kOpen;
 }
 
@@ -107,7 +91,6 @@ void Commits::Release(Sender& sender, bool is_safe) {
 
 void Commits::AssumeUnseenEffects() {
   sees_effects_ = false;
-  context_.unfinished.hands().AssumeEffects();
   context_.commons.fences_sends = true;
   context_.clearance.Begin();
 }
@@ -117,22 +100,16 @@ void Commits::OnStir() {
   cadence_.OnStir(context_.now);
 }
 
-void Commits::OnRead(const Association& association, bool is_message, Errand errand) {
+void Commits::OnRead(const Association& association, bool is_message) {
   last_stir_ = context_.now;
   cadence_.OnRead(context_.now);
   if (!is_message) return;
-  ++balance_;
   last_read_ = context_.now;
-  if (context_.succession.is_owner()) unanswered_.OnRead(errand);
   has_uncommitted_reads_ |= !association.forgotten && !association.lost;
-  if (association.forgotten && !association.lost) VoidUntilRest();  // It is a successor's.
+  if (association.forgotten && !association.lost) Void();  // It is a successor's.
 }
 
-void Commits::OnWritten(Errand errand) {
-  written_ = std::max<Mark>(context_.commons.steps, committed_ + 1);
-  --balance_;
-  uncounted_writes_.push_back(errand);
-}
+void Commits::OnWritten() { written_ = std::max<Mark>(context_.commons.steps, committed_ + 1); }
 
 // Its parent learns that it has exited, and so that its sends have returned.
 void Commits::OnExit(bool has_finished) { exit_ = std::max(exit_, has_finished ? Exit::kFinished : Exit::kUnfinished); }
@@ -158,27 +135,20 @@ bool Commits::has_news() const {
 void Commits::Collect() {
   collected_ = context_.commons.steps;
   context_.outflow.CollectWrites();
-  const uint32_t late_sends = context_.commons.late_sends.exchange(0);
   context_.inflow.CollectReads();
-  for (const Errand errand : uncounted_writes_) unanswered_.OnWritten(errand);
-  uncounted_writes_.clear();
-  if (late_sends == 0) return;
-  const uint64_t unanswered = unanswered_.opaque();
-  uint64_t still_owed = 0;
-  for (const auto& [id, each] : context_.associations.all) {
-    const bool takes_writes = each->socket && each->is_up() && !each->shut_down_here && !each->cut_off;
-    still_owed += takes_writes ? each->unanswered.opaque() : 0;
-  }
-  unanswered_.OnLateSends(late_sends, still_owed);
-  for (uint64_t count = unanswered - unanswered_.opaque(); count > 0; --count) context_.unfinished.OnWritten();
+  context_.receipts.open().Match();
+}
+
+bool Commits::HasAllWrites() const {
+  const auto has_writes = [](const auto& entry) { return !entry.second->dues.writes.empty(); };
+  return std::ranges::none_of(context_.associations.connecting, has_writes);
 }
 
 bool Commits::MayRest() const {
   const auto holds_work = [](const auto& entry) {
     return entry.second->for_work || !entry.second->dues.writes.empty();
   };
-  return context_.sockets.backed_up.empty() &&
-         !(context_.uplink && context_.uplink->has_writes_left_out()) &&
+  return context_.sockets.backed_up.empty() && !(context_.uplink && context_.uplink->has_writes_left_out()) &&
          std::ranges::none_of(context_.associations.connecting, holds_work);
 }
 
@@ -210,7 +180,7 @@ Instant Commits::Turn() {
                                    .deadline = deadline};
     const Cadence::Decision decision = cadence_.Decide(now, pending, context_.threads);
     due = decision.commit == Kind::kNone ? decision.due : now;
-    if (decision.commit == Kind::kClean && !cadence_.is_clear() && !context_.unfinished.ConfirmRest()) {
+    if (decision.commit == Kind::kClean && !cadence_.is_clear() && context_.commons.steps != collected_) {
       cadence_.OnStir(now);
     } else if (decision.commit != Kind::kNone) {
       Commit(is_over ? Kind::kDoubtful : decision.commit);
@@ -230,12 +200,15 @@ void Commits::CommitNow() {
 
 // Marks what a successor would otherwise be given again. Returns whether nothing of the kind is left.
 bool Commits::Expose(bool has_effect) {
+  OpenReads& open = context_.receipts.open();
   bool is_all = true;
   for (const Socket* const socket : context_.sockets.unread) {
     const Record* const begun = socket->pipe.begun();
-    if (!begun || begun->sequence == 0 || begun->association->forgotten) continue;
+    if (!begun || begun->association->forgotten) continue;
     if (!has_effect && !context_.uplink->has_output()) {
       is_all = false;
+    } else if (begun->sequence == 0) {
+      open.Expose(open.FindUnread(begun->name));
     } else if (begun->association->reads.OnBegun(begun->sequence)) {
       context_.uplink->Note(*begun->association);
     }
@@ -244,43 +217,34 @@ bool Commits::Expose(bool has_effect) {
 }
 
 bool Commits::ExposeRequests(bool has_effect) {
-  if (!has_effect && !unanswered_.has_requests()) return true;
-  bool is_all = true;
-  if (has_effect) context_.forwards.OnEffect();
-  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    if (has_effect && association->reads.OnEffect()) context_.uplink->Note(*association);
-    is_all = is_all && !association->reads.HasRepeatable();
-  }
-  return is_all;
+  if (has_effect) context_.receipts.open().OnEffect();
+  return !HasRepeatable();
 }
 
-bool Commits::HasRepeatable() const {
-  const auto has_one = [](const AssociationRef& each) { return each->reads.HasRepeatable(); };
-  return context_.uplink && std::ranges::any_of(context_.uplink->Unconsumed(), has_one);
-}
+bool Commits::HasRepeatable() const { return context_.receipts.open().has_repeatable(); }
 
 void Commits::Commit(Kind kind) {
   const bool has_rested = kind == Kind::kClean && !cadence_.is_clear();
   has_had_effect_ |= is_effect_due_ && !cadence_.is_clear();
-  context_.aside.Save();  // before those messages are consumed
   bool is_exposed = true, has_moved_on = false;
   if (context_.can_commit()) {
-    Uplink& uplink = *context_.uplink;
     if (!context_.succession.is_over()) is_exposed = Expose(is_effect_due_ || !sees_effects_);
     if (parted_ == Parted::kLivesOn) is_exposed = ExposeRequests(is_effect_due_ || !sees_effects_);
-    const bool has_all_writes = context_.now > retry_at_ + kStalledAfter && !uplink.has_writes_left_out();
-    if (!has_rested && has_all_writes && !context_.succession.is_over()) context_.unfinished.FinishAnsweredInTurn();
-    context_.unfinished.BeforeCommit(has_rested);
-    context_.retainer.Save();
+  }
+  context_.receipts.BeforeCommit(has_rested);
+  context_.aside.Save();  // before those messages are consumed
+  context_.retainer.Save();
+  if (context_.can_commit()) {
     // The program need not wait while the commit is made. What it does meanwhile is collected only afterwards.
     if (has_rested && context_.succession.Is<Serving>()) {
       cadence_.OnCommitted(kind);
       context_.inflow.Feed();
       has_moved_on = true;
     }
-    const Uplink::Outcome outcome = uplink.Commit({kind == Kind::kClean, collected_});
+    const Uplink::Outcome outcome = context_.uplink->Commit({kind == Kind::kClean, collected_, HasAllWrites()});
     if (has_moved_on && outcome != Uplink::Outcome::kAsAsked) cadence_.OnRead(context_.now);  // They need another rest.
-    if (outcome == Uplink::Outcome::kJammed) {
+    if (outcome == Uplink::Outcome::kTableFull) context_.receipts.MakeRoom();
+    if (outcome == Uplink::Outcome::kJammed || outcome == Uplink::Outcome::kTableFull) {
       is_jammed_ = true;
       retry_at_ = context_.now + kRetryAfter;
       return cadence_.OnStir(context_.now);
@@ -288,8 +252,10 @@ void Commits::Commit(Kind kind) {
     if (outcome == Uplink::Outcome::kDoubtful) kind = Kind::kDoubtful;
     context_.counters.clean_commits += has_rested && kind == Kind::kClean ? 1 : 0;
     context_.counters.doubtful_commits += has_uncommitted_reads_ && kind == Kind::kDoubtful ? 1 : 0;
+  } else {
+    context_.receipts.open().Settle(collected_, kind == Kind::kClean);
   }
-  if (!context_.can_commit()) context_.retainer.Save();
+  context_.receipts.open().OnStepCommitted();
   committed_ = collected_;
   if (is_exposed) exposed_ = collected_;
   deadline_ = awaited_ > committed_ ? context_.now : kNever;
@@ -299,8 +265,6 @@ void Commits::Commit(Kind kind) {
   if (kind == Kind::kClean) {
     if (has_rested) exit_ = Exit::kNone;
     has_had_effect_ = false;
-    balance_ = 0;
-    context_.aside.OnFinished(committed_);
   }
   if (context_.can_commit()) context_.uplink->PlaceOrders();
 }
@@ -308,42 +272,23 @@ void Commits::Commit(Kind kind) {
 void Commits::PollSafety() {
   const Mark before = safe_;
   safe_ = std::max(safe_, context_.can_commit() ? context_.uplink->PollAccepted() : committed_);
-  const bool watches_effects = barred_until_ || context_.unfinished.watches_effects();
-  if (void_.second != UINT64_MAX && !watches_effects && exposed_ >= safe_) context_.commons.safe_steps = safe_;
+  if (void_.second != UINT64_MAX && exposed_ >= safe_) context_.commons.safe_steps = safe_;
   if (safe_ != before) awaited_since_ = awaited_ > safe_ ? context_.now : kNever;
-  if (before < last_effect_ && last_effect_ <= safe_) LookForHelpers();
   while (!waits_.empty() && waits_.front() <= safe_) waits_.pop_front();
   for (; !senders_.empty() && FateOf(senders_.front().first) != Fate::kOpen; senders_.pop_front()) {
     Release(senders_.front().second, FateOf(senders_.front().first) == Fate::kSafe);
   }
 }
 
-void Commits::Tick() {
-  // A program that has come to rest will do nothing more about what was undone.
-  if (void_.second == UINT64_MAX && context_.threads.Look() == Activity::kAtRest) {
-    void_.second = context_.commons.steps++;
-  }
-  if (!context_.can_commit() || context_.succession.is_over()) return;
-  LiftBarIfDue();
-  // Only writes that the library has taken can answer a read.
-  if (context_.now > retry_at_ + kStalledAfter && context_.unfinished.Tick(last_read_)) deadline_ = context_.now;
-}
-
-// Nothing says which of the program's processes had them.
 void Commits::SetFreshReadsAside() {
   died_at_ = kNever;
   if (!context_.can_commit() || context_.succession.is_over()) return;
+  context_.receipts.OnProcessDied();
   context_.retainer.KeepAll();
-  for (const AssociationRef& association : context_.uplink->Unconsumed()) SetUnfinishedAside(*association);
 }
 
 void Commits::SetUnfinishedAside(Association& association) {
-  if (!context_.can_commit() || association.forgotten || association.lost) return;
-  association.reads.TakeUnfinished([&](const Reads::Entry& entry) {
-    const bool is_held = entry.state == Reads::Entry::State::kHeld;
-    context_.aside.Add(association, entry.message, is_held ? Reason::kUnanswered : Reason::kInDoubt);
-  });
-  context_.uplink->Note(association);
+  if (context_.can_commit() && !association.forgotten && !association.lost) context_.receipts.OnReaderDied(association);
 }
 
 // A program may have acted on a part of a message, or on a peek, and may have died of that.
@@ -357,14 +302,15 @@ void Commits::TakeBegunAsRead() {
   context_.inflow.CollectReads();
 }
 
-Reads::Culprit Commits::FindCulprit() const {
-  size_t undone = 0;
-  bool has_suspect = false;
-  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    undone += association->reads.CountUndone();
-    has_suspect |= association->reads.HasUndoneSuspect();
+// For a collector that has died with messages marked that it had not read. Returns whether a last commit must say so.
+bool Commits::TakeBackOffers() {
+  bool has_any = false;
+  for (const auto& [id, each] : context_.associations.all) {
+    if (!each->reads.TakeBackOffer()) continue;
+    has_any = true;
+    context_.uplink->Note(*each);
   }
-  return undone == 1 && has_suspect ? Reads::Culprit::kLastRead : Reads::Culprit::kOpenRequests;
+  return has_any;
 }
 
 // A program that lives on may yet have an effect, so only a dead one's reads can be undone.
@@ -375,28 +321,21 @@ void Commits::Conclude(Parted parted) {
   Collect();
   const bool has_failed = has_ended && exit_ != Exit::kFinished;
   if (has_failed) TakeBegunAsRead();
-  const bool has_finished = has_ended && exit_ == Exit::kFinished && balance_ <= 0 && !context_.threads.has_members() &&
-                            context_.unfinished.CanExitFinish() && died_at_ == kNever &&
-                            !context_.uplink->has_writes_left_out();
+  const bool has_left_in_order = has_ended && exit_ == Exit::kFinished && !context_.threads.has_members() &&
+                                 died_at_ == kNever && !context_.uplink->has_writes_left_out();
   died_at_ = kNever;
   if (!context_.can_commit()) return;
-  if (!has_ended && !context_.uplink->has_output()) context_.unfinished.Tick(last_read_);
-  context_.unfinished.NoteAnsweredRequests();
-  const bool undoes = has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit &&
-                      !context_.unfinished.TakeBackOffers();
+  const bool is_last_read_to_blame = may_have_died_of_read_ && context_.receipts.IsLastReadToBlame();
+  const bool undoes =
+      has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit && !TakeBackOffers();
   if (undoes && has_uncommitted_reads_) {
-    Undo();
+    Undo(is_last_read_to_blame);
     void_ = {committed_, parted == Parted::kDied ? UINT64_MAX : context_.commons.steps++};
-  } else if (has_finished) {
-    context_.unfinished.FinishAll();
-    context_.aside.OnFinished(collected_);
-  } else if (context_.settings.close_on_exit) {
-    SetFreshReadsAside();  // There may never be a successor.
+  } else if (has_left_in_order) {
+    context_.receipts.OnOrderlyExit();
   }
   context_.clearance.TakeBack();
   if (!undoes) Expose(/*has_effect=*/!sees_effects_);
-  // Only a program that is about to be stopped can be watched for an effect.
-  if (!has_ended && !context_.succession.Is<Draining>()) ExposeRequests(/*has_effect=*/true);
   if (!has_failed || !may_have_died_of_read_) return;
   // Two programs have then ended over that request. The first has left it in doubt, and the peer will ask again.
   for (const auto& [id, association] : context_.associations.all) {
@@ -404,18 +343,12 @@ void Commits::Conclude(Parted parted) {
     association->dues.transcript_changed |= association->transcript.ForgetOpenRequestsOfPeer();
     context_.uplink->Note(*association);
   }
-  const Reads::Culprit culprit = FindCulprit();
-  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    if (!association->reads.HasRepeatable()) continue;
-    association->reads.OnDeath(culprit);
-    context_.uplink->Note(*association);
-  }
+  context_.receipts.OnDeath(is_last_read_to_blame);
 }
 
-void Commits::Undo() {
+void Commits::Undo(bool is_last_read_to_blame) {
   constexpr size_t kMostLines = 4096;
   size_t lines_left = kMostLines;
-  const Reads::Culprit culprit = FindCulprit();
   const Counters before = context_.counters;
   const auto undo = [&](Association& association) {
     Dues& dues = association.dues;
@@ -431,7 +364,7 @@ void Commits::Undo() {
     if (association.up.association == 0) return;
 
     const Reads& old = association.reads;
-    ReadMark mark = may_have_died_of_read_ ? old.MarkAfterDeath(culprit) : old.committed_mark();
+    ReadMark mark = may_have_died_of_read_ ? old.MarkAfterDeath(is_last_read_to_blame) : old.committed_mark();
     dues.transcript_changed = reads != 0 || mark != old.committed_mark();
     association.reads = Reads(std::move(mark));
     association.transcript = Transcript::Restore(association.up.checkpoint);
@@ -449,32 +382,33 @@ void Commits::Undo() {
     attempt->for_work = false;
   }
   context_.uplink->DropOrders();
-  context_.retainer.Undo();
+  context_.receipts.open().Undo(committed_);
   Log("The program's last {} reads and {} writes are undone. Its successor makes those reads again.",
       context_.counters.reads_undone - before.reads_undone, context_.counters.writes_undone - before.writes_undone);
   has_uncommitted_reads_ = false;
 }
 
-void Commits::VoidUntilRest() {
+void Commits::Void() {
   if (void_.second != UINT64_MAX) void_ = {safe_, UINT64_MAX};
 }
+
+bool Commits::must_end_program() const { return void_.second == UINT64_MAX && !context_.succession.is_over(); }
 
 void Commits::WriteOff(bool is_undone) {
   if (!context_.uplink) return;
   Collect();
   PollSafety();
   const bool is_open = has_uncommitted_reads_ || context_.uplink->has_output() || committed_ > safe_;
-  if (is_undone && is_open) VoidUntilRest();
-  if (is_undone && parted_.value_or(Parted::kLivesOn) == Parted::kLivesOn && HasRepeatable()) {
-    barred_until_ = context_.now + kRequestsLast;
-    ++context_.commons.steps;
+  const bool holds_reads = parted_.value_or(Parted::kLivesOn) == Parted::kLivesOn && context_.receipts.HoldsAny();
+  if (is_undone && (is_open || holds_reads)) {
+    Void();
+    ++context_.commons.steps;  // so that each effect asks
   }
   context_.uplink->WriteOff();
   committed_ = collected_ = context_.commons.steps;
   safe_ = std::max(safe_, committed_);
   is_jammed_ = has_uncommitted_reads_ = false;
-  unanswered_ = {};
-  context_.unfinished.Abandon();
+  context_.receipts.open().ForgetTable();
   context_.retainer.KeepAll();
   context_.clearance.Forget();
   context_.forwards = {};

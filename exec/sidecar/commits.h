@@ -6,7 +6,6 @@
 #include "sidecar/association.h"
 #include "sidecar/cadence.h"
 #include "sidecar/caller.h"
-#include "sidecar/unanswered.h"
 
 namespace hitless::exec {
 
@@ -44,15 +43,14 @@ class Commits {
   void AssumeUnseenEffects();
 
   void OnStir();  // The program has done something, or has been woken.
-  void OnRead(const Association& association, bool is_message, Errand errand);
-  void OnWritten(Errand errand);
+  void OnRead(const Association& association, bool is_message);
+  void OnWritten();
   void OnExit(bool has_finished);
   void OnProcessDied();
   void OnKilledByAnother();
 
   // Takes in all that the program has done, and commits it if it is time. Returns when it is next due.
   Instant Turn();
-  void Tick();
   void CommitNow();
 
   void SetUnfinishedAside(Association& association);  // Its reader has died.
@@ -63,7 +61,9 @@ class Commits {
   void WriteOff(bool is_undone);
 
   Cadence& cadence() { return cadence_; }
-  Unanswered& unanswered() { return unanswered_; }
+  bool sees_effects() const { return sees_effects_; }
+  // A successor has been given its reads, or has undone its sends. Nothing shows when it would be done with those.
+  bool must_end_program() const;
   // It has handed over with requests open, and lives on. An effect would keep those from its successor.
   bool may_expose_requests() const { return parted_ == Parted::kLivesOn && HasRepeatable(); }
   bool has_exited() const { return exit_ != Exit::kNone; }
@@ -83,43 +83,36 @@ class Commits {
 
   static void Release(Sender& sender, bool is_safe);
   Mark Hurry();
-  void LookForHelpers();
-  void LiftBarIfDue();
   void Collect();
+  bool HasAllWrites() const;
   bool MayRest() const;
   void Commit(Cadence::Commit kind);
   bool Expose(bool has_effect);
   bool ExposeRequests(bool has_effect);
   bool HasRepeatable() const;
   void TakeBegunAsRead();
-  Reads::Culprit FindCulprit() const;
+  bool TakeBackOffers();
   void PollSafety();
   void SetFreshReadsAside();
-  void Undo();
-  void VoidUntilRest();
+  void Undo(bool is_last_read_to_blame);
+  void Void();
 
   Context& context_;
   Cadence cadence_;
-  Unanswered unanswered_;
-  std::vector<Errand> uncounted_writes_;  // until the reads before them have been collected
   Instant last_stir_ = kLongAgo;
   Instant last_read_ = kLongAgo;
   bool may_have_died_of_read_ = true;
 
   std::optional<Parted> parted_;
-  // A successor has been given requests that this program may still hold, so it may have no effect. That lasts until it
-  // is the owner again, and at least until this time.
-  std::optional<Instant> barred_until_;
 
   Mark collected_;
   Mark committed_;
   Mark safe_;
   Mark exposed_;  // The program may have any effect up to here without asking.
   Mark awaited_ = 0;
-  Mark last_effect_ = 0;
   Mark written_ = 0;  // stands for all writes that have been collected
   Mark written_at_effect_ = 0;
-  // Marks after the first and up to the second are void. That is open-ended while the program holds such work.
+  // Marks after the first and up to the second are void. That is open-ended unless only a wrapper is left.
   std::pair<Mark, Mark> void_{0, 0};
   std::deque<Mark> waits_;  // one for each thread whose mark is not safe yet
   std::deque<std::pair<Mark, Sender>> senders_;
@@ -136,7 +129,6 @@ class Commits {
   bool has_uncommitted_reads_ = false;
   // Since the last rest:
   bool has_had_effect_ = false;
-  int64_t balance_ = 0;  // reads, less writes
   Exit exit_ = Exit::kNone;
 };
 

@@ -11,6 +11,7 @@
 #include "sidecar/lifecycle.h"
 #include "sidecar/outflow.h"
 #include "sidecar/ownership.h"
+#include "sidecar/receipts.h"
 #include "sidecar/rejoins.h"
 #include "sidecar/replays.h"
 #include "sidecar/resets.h"
@@ -20,7 +21,6 @@
 #include "sidecar/socket_table.h"
 #include "sidecar/succession.h"
 #include "sidecar/threads.h"
-#include "sidecar/unfinished.h"
 #include "sidecar/uplink.h"
 #include "sidecar/waiters.h"
 
@@ -69,7 +69,7 @@ struct Context {
   Closes closes{*this};
   Ownership ownership{*this};
   SetAside aside{*this};
-  Unfinished unfinished{*this};
+  Receipts receipts{*this};
   Retainer retainer{*this};
 };
 

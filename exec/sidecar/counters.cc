@@ -23,6 +23,7 @@ bool Publish(const Counters& counters, const std::string& application, bool owne
                        help, type, application, value);
   };
   put("owner", "gauge", "Whether this program has the associations, and is not the waiting twin", owner ? 1 : 0);
+  put("reads_open", "gauge", "Reads for which the pair has no receipt yet", counters.reads_open);
   Counters::Each(counters, [&](const std::string& name, std::string_view help, uint64_t value) {
     put(name + "_total", "counter", help, value);
   });

@@ -30,12 +30,10 @@ struct Counters {
   uint64_t requests_repeated = 0;
   uint64_t answers_superseded = 0;
   uint64_t answers_maybe_cut = 0;
-  uint64_t reads_presumed_answered = 0;
-  uint64_t reads_written_off = 0;
-  uint64_t reads_maybe_lost = 0;
-  uint64_t reads_maybe_repeated = 0;
+  uint64_t reads_in_doubt = 0;
   uint64_t writes_lost = 0;
   uint64_t unread_handed_over = 0;
+  uint64_t reads_open = 0;  // at present
 
   static void Each(auto& self, auto&& visit) {
     visit("messages_read", "Messages from peers that the program has read", self.messages_read);
@@ -56,22 +54,18 @@ struct Counters {
           self.associations_closed);
     visit("sudden_successions", "Predecessors that vanished, leaving their writes uncounted", self.sudden_successions);
     visit("clean_commits", "Commits of reads after which the program had come to rest", self.clean_commits);
-    visit("doubtful_commits", "Commits that have left reads in doubt", self.doubtful_commits);
+    visit("doubtful_commits", "Commits of reads that could not wait for a rest", self.doubtful_commits);
     visit("reads_undone", "Last reads of this program that its successor makes again", self.reads_undone);
     visit("writes_undone", "Last writes of this program that no peer has seen", self.writes_undone);
     visit("messages_set_aside", "Messages kept for the operator to decide on", self.messages_set_aside);
     visit("messages_fed_back", "Messages that the operator has had fed back", self.messages_fed_back);
-    visit("requests_repeated", "Open Diameter requests of a predecessor given again", self.requests_repeated);
-    visit("answers_superseded", "Answers to the first copies of those, dropped", self.answers_superseded);
+    visit("requests_repeated", "Open requests of a predecessor given again", self.requests_repeated);
+    visit("answers_superseded", "Answers to its forwards that were dropped, since this program had failed over",
+          self.answers_superseded);
     visit("answers_maybe_cut", "Associations that were still written to when a restart ran out of time",
           self.answers_maybe_cut);
-    visit("reads_presumed_answered", "Old reads taken as finished while other answers were owed",
-          self.reads_presumed_answered);
-    visit("reads_written_off", "Unanswered reads that were too many to keep", self.reads_written_off);
-    visit("reads_maybe_lost", "Reads of a predecessor that were written off or presumed answered",
-          self.reads_maybe_lost);
-    visit("reads_maybe_repeated", "Reads that a predecessor of 1.0.0 may have made before it vanished",
-          self.reads_maybe_repeated);
+    visit("reads_in_doubt", "Reads for which no receipt will come, so that only their copies are kept",
+          self.reads_in_doubt);
     visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",
           self.writes_lost);
     visit("unread_handed_over", "Unread messages left to a successor", self.unread_handed_over);

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "sidecar/socket.h"
 
 namespace hitless::exec {
 
 struct Context;
 
-// Gets each Diameter answer to the program that awaits it, through a planned restart and in the order of its stream.
+// Gets each Diameter answer to the program that awaits it, through a succession and in the order of its stream.
 //
 // A program that hands over is still given its answers. If a request lies before one, a relay's answer is left to the
 // successor with its Forwards, since each request would need an answer in its turn. Any other is given with the
@@ -16,18 +18,22 @@ class DiameterAnswers {
   explicit DiameterAnswers(Context& context) : context_(context) {}
 
   size_t Pass();  // Returns how many it leaves.
-  void HandOver();
 
-  void Inherit(Association& association);
+  void Inherit(Association& association);  // the forwards that a sidecar of 2.0.1 has left in its checkpoint
   // If not, the association is pumped again when it does.
   bool Admits(Association& association, const client::Event& event);
-  // Returns false if the peer has had it from a predecessor.
-  bool OnRequestWritten(const Association& association, ByteView request);
+  // Returns false if a server has had it from a predecessor.
+  bool OnRequestWritten(const Association& association, Write& request);
+  // Makes an answer fit the forward that this program has made. Returns false if that was on another link.
+  bool Readdress(const Association& association, uint64_t sequence, client::Message& answer);
+  void OnLinkEnded(const Association& association);
+  void Forget(OpenReads::Id read);
   void Turn();
 
  private:
   Context& context_;
   std::set<AssociationRef> waiting_;
+  absl::flat_hash_map<OpenReads::Id, Write> withheld_;  // forwards to another server than the predecessor's
   bool has_news_ = false;
   Instant give_up_at_ = kNever;
 };

@@ -1,63 +1,75 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
-
-#include "hitless/types.h"
-#include "replay/transcript.h"
+#include "sidecar/open_reads.h"
 
 namespace hitless::exec {
 
-// Hands the requests that a Diameter relay has forwarded over to its successor, so that a planned restart neither
-// repeats a request nor has an answer pass one.
+// Follows the requests that a Diameter relay forwards, so that a succession neither repeats one nor has an answer pass
+// one.
 //
-// The successor is given each open request again, and forwards it again. That write is kept from the peer, which has
-// it already. The peer's answer waits for it, and is then given the hop-by-hop identifier that the successor has
-// chosen.
+// The successor is given each open request again, and forwards it again. That write is kept from the wire, since a
+// server has the request already. The server's answer waits for it, and is then shown on the link and under the
+// hop-by-hop identifier that the successor has chosen.
 class Forwards {
  public:
   using Link = client::Association;
+  using Id = OpenReads::Id;
+  struct Hop {
+    Link link = 0;
+    uint32_t hop_by_hop = 0;
 
-  void OnRequestRead(Link link, ByteView request);
+    friend bool operator==(const Hop&, const Hop&) = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, const Hop& hop) {
+      return Hash::combine(std::move(hash), hop.link, hop.hop_by_hop);
+    }
+  };
+  struct Written {
+    Id read = 0;       // that it forwards, or zero
+    Link sent_on = 0;  // If a predecessor has sent it: on which link.
+  };
+
+  void OnRequestRead(Id read, ByteView request);
   bool HasRead(ByteView request) const;
-  void OnAnswerWritten(Link link, ByteView answer);
-  // Returns false if the peer has had it from a predecessor.
-  bool OnRequestWritten(Link link, ByteView request);
-  bool OnAnswerRead(Link link, ByteView answer);  // Returns whether it is that of a forward.
-  void OnEffect();                                // The open requests will be set aside, and not given again.
+  // `can_answer` says whether an answer could still come by that link.
+  Written OnRequestWritten(Link link, ByteView request, const std::function<bool(Link)>& can_answer);
+  Id ReadAnsweredBy(Link link, ByteView answer) const;  // as the program is given it; zero if it is no forward's
+  void Forget(Id read);
 
-  void Inherit(Link link, const std::vector<Forwarded>& forwarded);
+  // A sidecar of 2.0.1 does not name the read. Returns false if another forward has that identity.
+  bool Inherit(Id read, const OpenReads::Forward& forward);
   // It is the answer to a request that this program has yet to forward again.
   bool IsEarly(Link link, ByteView answer) const;
-  void Readdress(Link link, Bytes& answer) const;
+  // For the answer to a predecessor's forward: the read, and where this program awaits that answer.
+  std::optional<std::pair<Id, Hop>> Readdress(Link link, ByteView answer) const;
+  // No more answers come by it. Returns the reads whose second forwards must now be sent after all, and where.
+  std::vector<std::pair<Id, Link>> OnLinkEnded(Link link);
   size_t inherited() const { return inherited_.size(); }
-  void GiveUpInherited();
-
-  // After a death the forwards are not known, so each is made again and gets an answer of its own. The program would
-  // discard the first one (RFC 6733, 6.2.1), which may cost it far more than to relay it.
-  void OnRequestRepeated(ByteView request) { repeated_.try_emplace(EndToEndOf(request)); }
-  bool IsSuperseded(Link link, ByteView answer) const;
-
-  // Whether a successor could take this answer, as the program is given it.
-  bool CanLeave(Link link, ByteView answer) const;
-  size_t size() const { return made_.size(); }
-  std::map<Link, std::vector<Forwarded>> ForSuccessor() const;
+  std::vector<Id> GiveUpInherited();
 
  private:
-  using Hop = std::pair<Link, uint32_t>;               // with a hop-by-hop identifier
-  using Unforwarded = absl::btree_map<uint64_t, Hop>;  // by request, which begins with its end-to-end identifier
+  struct Request {
+    uint64_t identity = 0;  // as it was read, and then as it was forwarded
+    Hop made;               // by this program
+    Hop sent;               // by a predecessor
+  };
+  struct Inherited {
+    Id read = 0;
+    Hop sent;
+  };
 
-  Unforwarded::const_iterator FindUnforwarded(ByteView request) const;
+  Id FindUnforwarded(ByteView request) const;
+  Id Find(const absl::flat_hash_map<Hop, Id>& index, Link link, ByteView answer) const;
 
-  Unforwarded unforwarded_;                       // open requests
-  absl::flat_hash_map<Hop, Forwarded> made_;      // by the program's identifier
-  absl::flat_hash_map<uint64_t, Hop> inherited_;  // by request
-  absl::flat_hash_map<Hop, uint64_t> awaited_;    // the same, the other way round
-  absl::flat_hash_map<Hop, uint32_t> renamed_;    // from the identifier that the peer has to the program's
-  absl::flat_hash_map<uint32_t, std::vector<Hop>>
-      repeated_;  // by end-to-end identifier, with all requests that bear it
+  absl::flat_hash_map<Id, Request> requests_;
+  absl::btree_set<std::pair<uint64_t, Id>> unforwarded_;  // by identity, which begins with the end-to-end identifier
+  absl::flat_hash_map<Hop, Id> by_made_;
+  absl::flat_hash_map<Hop, Id> by_sent_;
+  absl::flat_hash_map<uint64_t, Inherited> inherited_;  // by identity
+  absl::flat_hash_map<Hop, uint64_t> awaited_;          // the same, the other way round
 };
 
 }  // namespace hitless::exec

@@ -27,9 +27,6 @@ void Inflow::OnEvent(client::Association id, client::Event event) {
         association->ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
     context_.resets.OnArrival(*association, *message);
     association->carries_diameter |= protocol == Protocol::kDiameter;
-    if (association->reads.InheritedFateOf(event.sequence) == ReadMark::Fate::kOpen) {
-      context_.forwards.OnRequestRepeated(message->payload);
-    }
   }
   association->waiting.push_back(std::move(event));
   if (down) context_.rejoins.OnDown(*association);
@@ -78,14 +75,11 @@ void Inflow::Pump(Association& association, bool at_once, size_t most) {
 
 // What a predecessor has done with a message decides what becomes of it.
 bool Inflow::IsForProgram(Association& association, uint64_t sequence, client::Message& message) {
+  if (sequence == 0) return association.lost || context_.receipts.MayGiveAgain(message);
   if (sequence <= association.transcript.answers_read_through() && IsAnswer(message.payload)) return false;
   switch (association.reads.InheritedFateOf(sequence)) {
-    case ReadMark::Fate::kUnread: {
-      const bool is_superseded = association.carries_diameter && IsAnswer(message.payload) &&
-                                 context_.forwards.IsSuperseded(association.up.association, message.payload);
-      context_.counters.answers_superseded += is_superseded ? 1 : 0;
-      return !is_superseded;
-    }
+    case ReadMark::Fate::kUnread:
+      return true;
     case ReadMark::Fate::kFinished:
       return false;
     case ReadMark::Fate::kOpen:
@@ -94,9 +88,6 @@ bool Inflow::IsForProgram(Association& association, uint64_t sequence, client::M
       return true;
     case ReadMark::Fate::kDeadly:
       context_.aside.Add(association, message, Reason::kDeadly);
-      return false;
-    case ReadMark::Fate::kUnanswered:
-      context_.aside.Add(association, message, Reason::kUnanswered);
       return false;
     default:
       context_.aside.Add(association, message, Reason::kInDoubt);
@@ -109,6 +100,9 @@ void Inflow::Deliver(Association& association, client::Event& event) {
   auto* message = std::get_if<client::Message>(&event.what);
   if (message && !IsForProgram(association, event.sequence, *message)) message = nullptr;
   if (message && context_.resets.Withholds(association, *message)) message = nullptr;
+  if (message && IsAnswer(message->payload) && !context_.answers.Readdress(association, event.sequence, *message))
+    return Skip(association, event.sequence);
+  if (event.As<client::Down>()) context_.answers.OnLinkEnded(association);
   if (socket) context_.replays.BeforeDelivery(association, event);
   if (const auto* const failed = event.As<client::SendFailed>()) {
     const client::Message& sent = failed->message;
@@ -134,21 +128,12 @@ void Inflow::Deliver(Association& association, client::Event& event) {
     context_.sockets.Give(*socket, std::move(record));
   } else if (message && !socket->discards && !association.failed_replay) {
     if (association.replay) association.replay->OnArriving(message->payload);
-    if (IsAnswer(message->payload)) context_.forwards.Readdress(association.up.association, message->payload);
-    if (!context_.unfinished.has_had_traffic()) {
-      const Protocol protocol =
-          association.ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
-      if (IsOpaqueTraffic(protocol, message->payload) || IsRepeatableRequest(protocol, message->payload)) {
-        context_.unfinished.BeforeTraffic();
-      }
-    }
     Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
     Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);
     record.header.info.sinfo_tsn = static_cast<uint32_t>(message->name.tsn);
     record.sequence = event.sequence;
     record.name = message->name;
-    record.is_suspect = association.reads.IsSuspect(event.sequence);
-    record.maybe_seen = event.maybe_seen;
+    record.is_suspect = context_.receipts.IsSuspect(association, event.sequence, record.name);
     association.last_used = context_.now;
     context_.sockets.Give(*socket, std::move(record));
   } else {
@@ -217,8 +202,10 @@ void Inflow::FeedNow(Socket& socket, size_t most_messages) {
   }
 }
 
-// A Diameter request is repeated unless the sidecar has seen an effect while it was open.
+// A mark would put messages in doubt for which a receipt can say exactly whether they are.
 void Inflow::MarkUnread() {
+  const Contract::FinishedBy receipt = context_.settings.contract.finished_by;
+  if (receipt == Contract::FinishedBy::kAnswer || receipt == Contract::FinishedBy::kCall) return;
   for (Socket* const socket : context_.sockets.unread) {
     for (size_t i = 0; i < socket->pipe.written(); ++i) {
       const Record& record = socket->pipe.records()[i];
@@ -258,7 +245,7 @@ void Inflow::OnRead(Record& record) {
   } else {
     association.is_last_read_replayed |= record.role == Record::Role::kReplayed;
     if (record.role == Record::Role::kReplayed) context_.commits.OnStir();
-    if (record.role == Record::Role::kLive) context_.commits.OnRead(association, /*is_message=*/false, Errand::kOpaque);
+    if (record.role == Record::Role::kLive) context_.commits.OnRead(association, /*is_message=*/false);
     if (MayConsume(association, record.sequence)) association.reads.OnPassed(record.sequence);
   }
   if (--association.records != 0) return;
@@ -279,36 +266,20 @@ void Inflow::OnMessageRead(Record& record) {
   Association& association = *record.association;
   const sctp_sndrcvinfo& info = record.header.info;
   const Protocol protocol = association.ProtocolOf(context_.settings.replay, record.payload, ntohl(info.sinfo_ppid));
-  // No answer can name a request whose association has ended, so that is counted like a message of any other protocol.
-  const bool is_repeatable = IsRepeatableRequest(protocol, record.payload);
-  const bool is_request = is_repeatable && association.socket && !association.down;
-  const bool is_unanswerable = is_repeatable && !is_request;
-  const Errand errand = is_unanswerable ? Errand::kOpaque : ErrandOf(protocol, record.payload);
   ++context_.counters.messages_read;
-  context_.retainer.OnRead(record);
   association.is_last_read_replayed = false;
-  context_.counters.reads_maybe_repeated += record.maybe_seen && context_.ownership.may_repeat_effects() ? 1 : 0;
-  context_.commits.OnRead(association, /*is_message=*/true, errand);
-  association.unanswered.OnRead(errand);
+  context_.commits.OnRead(association, /*is_message=*/true);
   association.dues.transcript_changed |=
       association.transcript.Observe(protocol, Party::kPeer, record.payload, ntohl(info.sinfo_ppid), info.sinfo_stream);
   if (association.lost) {
     context_.aside.OnLastCopyRead(record.name);
     last_copy_read_ = context_.now;
   }
-  const bool answers_forward =
-      errand == Errand::kAnswer && context_.forwards.OnAnswerRead(association.up.association, record.payload);
-  if (!MayConsume(association, record.sequence)) return;
-  if (is_request) context_.forwards.OnRequestRead(association.up.association, record.payload);
-  const bool is_settled = context_.resets.Settles(protocol);
-  const Balance::Ordinal ordinal =
-      !is_settled && (is_unanswerable || IsOpaqueTraffic(protocol, record.payload))
-          ? context_.unfinished.OnRead(association, record.header.serial, ContentOf(protocol, record.payload))
-          : 0;
-  association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal,
-                           context_.unfinished.hands().OnRead(record.header.serial));
-  // Its request stays open until this has been relayed, and would bring another answer.
-  if (answers_forward || is_settled) association.reads.FinishLast();
+  const bool is_consumed = MayConsume(association, record.sequence);
+  const bool is_given_again = record.sequence == 0 && !association.forgotten;
+  if (!is_consumed && !is_given_again && !association.lost) return;
+  const OpenReads::Id read = context_.receipts.OnRead(record, protocol);
+  if (is_consumed) association.reads.OnRead(record.sequence, read);
 }
 
 // For a message that this program will not read. One that the gateway has lost has been set aside already.
@@ -316,6 +287,8 @@ void Inflow::GiveUp(Association& association, const client::Message& message) {
   if (association.lost || association.forgotten) return;
   if (association.unread == Association::Unread::kSetAside) {
     context_.aside.Add(association, message, Reason::kUnread);
+    OpenReads& open = context_.receipts.open();
+    open.Drop(open.FindUnread(message.name));
   } else {
     association.unread = Association::Unread::kLeft;
     ++context_.counters.unread_handed_over;

@@ -104,7 +104,6 @@ void Lifecycle::OnDown(Association& association) {
   if (association.socket) context_.commons.SlotOf(association.id).peer = {};  // The address may soon mean another.
   if (!association.has_messages() && !association.is_replaying()) association.replay.reset();
   context_.associations.awaited.erase(&association);
-  if (context_.unfinished.OnUnanswerable(association)) context_.uplink->Note(association);
   association.dues.charge = 0;
   association.dues.ending = Ending::kNone;
   for (Write& write : std::exchange(association.dues.writes, {})) {
@@ -553,8 +552,6 @@ void Lifecycle::Detach(Association& association) {
   if (association.state != State::kConnecting) association.state = State::kDetached;
   association.deadline = kNever;
   association.replay.reset();
-  if (context_.unfinished.OnUnanswerable(association) && context_.succession.is_owner() && !association.forgotten)
-    context_.uplink->Note(association);
   context_.associations.awaited.erase(&association);
   if (Socket* const socket = std::exchange(association.socket, nullptr)) {
     context_.commons.SlotOf(association.id).id = 0;

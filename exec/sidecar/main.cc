@@ -1,5 +1,7 @@
 // `hitless exec`: runs a program whose SCTP sockets are served by a pair of gateways. docs/exec.md is the guide.
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <sys/mman.h>
 
 #include <CLI/CLI.hpp>
@@ -17,6 +19,39 @@ namespace hitless::exec {
 namespace {
 
 constexpr Duration kPublishEvery = 1s;
+
+// OFFSET:LENGTH
+std::optional<Contract::Range> ParseRange(const std::string& text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits(':', 1));
+  Contract::Range range;
+  const bool is_valid = absl::SimpleAtoi(parts.first, &range.offset) && absl::SimpleAtoi(parts.second, &range.length);
+  return is_valid && range.length != 0 ? std::optional(range) : std::nullopt;
+}
+
+void DeclareContract(CLI::App& app, Contract& contract) {
+  using enum Contract::FinishedBy;
+  const std::map<std::string, Contract::FinishedBy> receipts = {{"rest", kRest}, {"answer", kAnswer}, {"call", kCall}};
+  const auto declare = [&contract](Contract::FinishedBy receipt) {
+    if (contract.is_declared() && contract.finished_by != receipt)
+      throw CLI::ValidationError("--finished-by, --answer-key and --one-way name different receipts");
+    contract.finished_by = receipt;
+  };
+  app.add_option_function<std::string>(
+         "--finished-by", [=](const std::string& name) { declare(receipts.at(name)); },
+         "What shows that the program has finished a message")
+      ->check(CLI::IsMember(receipts));
+  app.add_option_function<std::string>(
+         "--answer-key",
+         [=, &contract](const std::string& text) {
+           contract.answer_key = ParseRange(text);
+           if (!contract.answer_key) throw CLI::ValidationError("--answer-key", "it must be OFFSET:LENGTH, in bytes");
+           declare(kAnswer);
+         },
+         "The bytes that an answer shares with its request; implies --finished-by answer")
+      ->type_name("OFFSET:LENGTH");
+  app.add_flag_callback(
+      "--one-way", [=] { declare(kRest); }, "The same as --finished-by rest");
+}
 
 void Declare(CLI::App& app, Settings& settings) {
   client::Options& gateway = settings.gateway;
@@ -60,10 +95,12 @@ void Declare(CLI::App& app, Settings& settings) {
   };
   duration("--claim-within", settings.claim_within, "Abort an association that the program has not taken up by then");
   duration("--stop-within", settings.stop_within, "Kill a program that has not ended this long after its SIGTERM");
-  duration("--finish-within", settings.finish_within, "At SIGTERM, give the program this long to act on its reads");
+  DeclareContract(app, settings.contract);
+  duration("--drain-for", settings.drain_for, "At SIGTERM, serve on for up to this long until receipts are in");
+  duration("--finish-within", settings.finish_within,
+           "Then give the program no input, and this long to act on its reads");
   duration("--retain-for", settings.retain_for, "Have the pair keep a copy of each read for at least this long");
   app.add_flag("--fence-every-send", settings.fence_every_send, "Let send return only once the pair has the message");
-  app.add_flag("--one-way", settings.one_way, "The program owes no answers, so set no unanswered message aside");
   app.add_flag("--cold-standby", settings.cold_standby, "Run the program only while this instance is the owner");
   app.add_flag("--close-on-exit", settings.close_on_exit, "When the program ends, close its associations");
   option("--counters", "FILE", settings.counters_file, "Keep the counters there, in Prometheus's text format");
@@ -187,6 +224,10 @@ class Supervisor : private OpenWork {
       fence_.OnStarted();
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
+    if (stack_->commits().must_end_program() && program_.is_running()) {
+      Log("The program may still act on messages that are its successor's. Ending it, so that it is started anew.");
+      program_.Refuse();
+    }
     if (fence_.must_end_program()) program_.Refuse();
     NoteFailedStart();
     if (program_.has_ended()) OnEnded(Parted::kDied);
@@ -205,12 +246,14 @@ class Supervisor : private OpenWork {
       Log("The program first reads what the gateway has lost.");
     stop_by_ = std::min(stop_by_, Now() + settings_.claim_within / 2);
     stack_->ownership().NoteStopAsked();
+    stack_->receipts().NoteStop();
     StopIfDue();
   }
 
   // The program is told last, so that the peers see nothing of how it takes its leave.
   void StopIfDue() {
     if (stop_by_ == kNever || (Now() < stop_by_ && stack_->ownership().IsOnLastCopies())) return;
+    if (stack_->receipts().AwaitsReadsBeforeStop()) return;
     stop_by_ = kNever;
     stopping_ = owes_signal_ = true;
     stack_->ownership().HandOver();

@@ -5,10 +5,7 @@
 namespace hitless::exec {
 namespace {
 
-// An association is given this much credit at a time, while the gateway has room. The writes that it has then made
-// and that are not committed stay below the second, and the gateway's reserve takes those.
-constexpr int32_t kCredit = 64 * kKiB;
-constexpr size_t kMostUncommitted = 256 * kKiB;
+constexpr int32_t kCredit = 64 * kKiB;  // An association is given this much at a time, while the gateway has room.
 
 // The association that takes a write in place of an ended one, if any does.
 Association* LaterFor(const Association& association, const Write& write) {
@@ -49,7 +46,7 @@ void Outflow::CollectPosted() {
     posted_.pop_front();
     const Outbound& header = cell.header;
     if (header.size == 0) {
-      context_.unfinished.OnFailedAnswer(header.turn);
+      context_.receipts.OnDone(header.done, header.step);
       outbox.Free(cell);
       continue;
     }
@@ -59,8 +56,7 @@ void Outflow::CollectPosted() {
       Take(*socket, {.info = header.info,
                      .payload = {cell.bytes.begin(), cell.bytes.begin() + header.size},
                      .step = header.step,
-                     .by_address = header.by_address != 0,
-                     .turn = header.turn});
+                     .by_address = header.by_address != 0});
     } else {
       ++context_.counters.writes_lost;
     }
@@ -145,7 +141,7 @@ void Outflow::OnWrite(Socket& socket, Association& association, Write write) {
   Dues& dues = association.dues;
   if (context_.commons.SlotOf(association.id).credit < kCredit / 2 &&
       !(context_.uplink && context_.uplink->is_reserve_spent()) && !Grant(association) &&
-      dues.charge >= 2 * kMostUncommitted) {
+      dues.charge >= 2 * MostUncommitted(association)) {
     Congest(socket, association);  // The program has written without credit.
   }
   if (write.info.sinfo_timetolive != 0 || (flags & SCTP_PR_SCTP_MASK) != 0) {
@@ -173,17 +169,13 @@ void Outflow::OnWrite(Socket& socket, Association& association, Write write) {
 void Outflow::Queue(Association& association, Write write) {
   const uint32_t identifier = ntohl(write.info.sinfo_ppid);
   const Protocol protocol = association.ProtocolOf(context_.settings.replay, write.payload, identifier);
-  const Errand errand = ErrandOf(protocol, write.payload);
-  if (errand == Errand::kRequest && !context_.answers.OnRequestWritten(association, write.payload)) return;
-  if (errand == Errand::kAnswer) context_.forwards.OnAnswerWritten(association.up.association, write.payload);
+  if (ErrandOf(protocol, write.payload) == Errand::kRequest && !context_.answers.OnRequestWritten(association, write))
+    return;
   if (!write.early) {  // Otherwise it has been counted for the attempt to connect.
     ++context_.counters.messages_written;
-    context_.commits.OnWritten(errand);
-    if (IsOpaqueTraffic(protocol, write.payload) && !write.is_sidecars)
-      context_.unfinished.OnWritten(association, write, ContentOf(protocol, write.payload));
+    context_.commits.OnWritten();
   }
-  association.unanswered.OnWritten(errand);
-  if (errand == Errand::kAnswer) context_.unfinished.OnDiameterAnswer(association, write);
+  context_.receipts.OnWritten(association, write);
   association.is_signaling =
       protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone || IsSignaling(identifier);
   if (IsOpaqueTraffic(protocol, write.payload)) NotePart(association);
@@ -194,7 +186,7 @@ void Outflow::Queue(Association& association, Write write) {
 }
 
 void Outflow::NotePart(Association& association) {
-  if (!association.is_signaling) last_part_ = context_.now;
+  if (!association.is_signaling || context_.receipts.MayHoldReadsInDoubt()) last_part_ = context_.now;
   if (const Draining* const draining = context_.succession.As<Draining>(); draining && draining->is_late()) {
     association.has_streamed |= draining->IsStream(context_.now, ++association.late_parts);
   }
@@ -212,10 +204,9 @@ bool Outflow::SendOwn(Association& association, Letter letter, bool unordered) {
 
 void Outflow::FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence) {
   ++context_.counters.sends_failed;
-  if (write.turn.serial != 0 && write.turn.association == association.id)
-    context_.unfinished.OnFailedAnswer(write.turn);
+  if (write.step != 0)
+    context_.receipts.OnWritten(association, write);  // The program is done, though it comes too late.
   if (!context_.sockets.LastOf(association)) return context_.inflow.Skip(association, sequence);
-  if (sequence == 0) ++context_.commons.late_sends;  // It was never committed, and its sender is given no error.
   Socket& socket = *context_.sockets.LastOf(association);
   context_.sockets.Give(socket, SendFailure(socket, association, SCTP_SEND_FAILED, write, sent));
   Record record = SendFailure(socket, association, SCTP_SEND_FAILED_EVENT, write, sent);
@@ -223,9 +214,18 @@ void Outflow::FailWrite(Association& association, const Write& write, bool sent,
   context_.sockets.Give(socket, std::move(record));
 }
 
+// The gateway's reserve, which is as large as the send buffer, is sure to take so many bytes and one more credit. A
+// step that writes more is committed in parts, and can no longer be undone.
+size_t Outflow::MostUncommitted(const Association& association) const {
+  constexpr size_t kLeast = 256 * kKiB;
+  if (association.dues.charge < kLeast || !association.is_up() || !context_.uplink) return kLeast;
+  const size_t buffer = context_.uplink->client().SendBufferOf(association.up.association);
+  return std::clamp<size_t>(buffer, kLeast + kCredit, client::kMaxBytesInCommit) - kCredit;
+}
+
 bool Outflow::HasRoom(const Association& association) {
   if (association.cut_off || association.down || context_.succession.is_over()) return true;
-  return association.dues.charge < kMostUncommitted &&
+  return association.dues.charge < MostUncommitted(association) &&
          (association.up.association == 0 || context_.uplink->client().HasRoom(association.up.association));
 }
 
@@ -252,7 +252,7 @@ int Outflow::MakeRoom(Socket& socket, sctp_assoc_t id, uint16_t stream) {
   };
   if (id == 0 && std::ranges::any_of(meant, lacks_stream)) return EINVAL;
   const auto needs_commit = [&](const AssociationRef& each) {
-    return each->is_up() && each->dues.charge >= (context_.uplink->is_reserve_spent() ? 1 : kMostUncommitted);
+    return each->is_up() && each->dues.charge >= (context_.uplink->is_reserve_spent() ? 1 : MostUncommitted(*each));
   };
   if (context_.uplink && std::ranges::any_of(meant, needs_commit)) context_.commits.CommitNow();
   for (const AssociationRef& each : meant) {

@@ -36,6 +36,7 @@ class Outflow {
   bool ReadWrites(Socket& socket);
   void Queue(Association& association, Write write);
   void NotePart(Association& association);
+  size_t MostUncommitted(const Association& association) const;
   bool HasRoom(const Association& association);
   void Congest(Socket& socket, Association& association);
 

@@ -17,23 +17,18 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   if (context_.succession.is_owner()) StepDown(Backlog::kKept);
   ApplicationCheckpoint predecessors;
   if (!resumed.checkpoint.empty()) Decoder{resumed.checkpoint}(predecessors);
-  may_repeat_effects_ = !predecessors.settled && !predecessors.marks_reads;
   context_.counters.sudden_successions += predecessors.settled ? 0 : 1;
   context_.counters.associations_inherited += resumed.associations.size();
   Log("This program is the owner, and inherits {} associations.{}", resumed.associations.size(),
       predecessors.settled ? "" : " Its predecessor vanished.");
-  context_.counters.reads_maybe_lost += predecessors.maybe_lost;
-  if (predecessors.maybe_lost != 0) {
-    Log("{} of its predecessor's reads were taken as finished with no sure answer. Any that it held are only retained.",
-        predecessors.maybe_lost);
-  }
 
-  context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports, .marks_reads = true};
+  context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports};
   stale_ports_end_ = kNever;
   context_.succession.Enter(Replaying(context_.settings.claim_within));
   context_.replays.OnResumed();
   context_.commons.muted = false;
   for (const client::Up& up : resumed.associations) context_.lifecycle.OnUp(up, 0, /*inherited=*/true);
+  context_.receipts.Inherit(resumed.table);
   context_.lifecycle.CatchUp([this] {
     is_caught_up_ = true;
     const Instant deadline = stale_ports_end_ = Now() + context_.settings.claim_within;
@@ -171,27 +166,26 @@ void Ownership::StepDraining(Draining& draining) {
   using enum Draining::Stage;
   Commits& commits = context_.commits;
   const bool has_read = context_.counters.messages_read != 0;
-  passes_answers_ |= commits.unanswered().has_requests();
+  const bool has_contract = context_.settings.contract.is_declared();
+  passes_answers_ |= context_.receipts.CountOutstanding().requests != 0;
+  const size_t passed_over = draining.stage() == kBacklog && passes_answers_ ? context_.answers.Pass() : 0;
+  const Receipts::Outstanding open = context_.receipts.CountOutstanding();
   // So many open requests can be finished by a successor alone.
-  const size_t left = draining.stage() != kBacklog ? context_.forwards.size()
-                      : passes_answers_            ? context_.answers.Pass()
-                                                   : 0;
-  const Balance& balance = context_.unfinished.balance();
-  const Unanswered& unanswered = commits.unanswered();
-  const Draining::Facts facts{
-      .is_clear = commits.cadence().is_clear(),
-      .sender_waits = !context_.sockets.backed_up.empty(),
-      .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left || balance.has_owed() ||
-                        context_.unfinished.hands().are_helpers_busy(),
-      .has_open_requests = unanswered.has_requests(),
-      .is_pair_stalled = commits.is_pair_stalled(),
-      .has_input = !context_.sockets.unread.empty(),
-      .last_stir = commits.last_stir(),
-      .last_part = has_read ? std::max(context_.outflow.last_part(), balance.last_surplus()) : kLongAgo};
+  const size_t left = draining.stage() == kBacklog ? passed_over : open.forwarded;
+  const Draining::Facts facts{.has_contract = has_contract,
+                              .is_clear = commits.cadence().is_clear(),
+                              .sender_waits = !context_.sockets.backed_up.empty(),
+                              .has_unfinished = open.reads > left || context_.receipts.MayHoldReadsInDoubt(),
+                              .has_open_requests = open.requests != 0,
+                              .is_pair_stalled = commits.is_pair_stalled(),
+                              .has_input = !context_.sockets.unread.empty(),
+                              .last_stir = commits.last_stir(),
+                              .last_read = commits.last_read(),
+                              .last_part = has_read && !has_contract ? context_.outflow.last_part() : kLongAgo};
   const Draining::Stage stage = draining.Step(context_.now, facts, context_.threads);
   if (stage != kBacklog && !context_.commons.paused) Pause();
   if (facts.sender_waits && !context_.uplink->is_reserve_spent()) context_.uplink->SpendReserve();
-  if (stage == kLastCall && has_read) {
+  if (stage == kLastCall && has_read && !has_contract) {
     for (const auto& [id, association] : context_.associations.all) {
       const bool is_stuck =
           association->dues.congested && association->is_up() && !context_.uplink->client().HasRoom(id);
@@ -218,13 +212,15 @@ void Ownership::CutOff(Association& association, std::string_view why) {
 
 // The program may be in the middle of an answer. Unless a thread is at work, parts that come seldom are more likely a
 // heartbeat, so that is only reported. So are signaling messages, whose peer would lose more by the association's end.
+// With a contract it is known which requests are cut short, and those are given again or set aside.
 void Ownership::CutOffUnfinished(const Draining& draining) {
   const bool at_work = context_.threads.HasThreadAtWork();
   const bool has_stopped = draining.is_silent() && !at_work;
   for (const auto& [id, association] : context_.associations.all) {
     const bool is_written_to = association->dues.congested || (association->late_parts != 0 && !has_stopped);
     if (!is_written_to || !association->is_up() || association->cut_off) continue;
-    if (!association->is_signaling && (at_work || association->has_streamed)) {
+    if (!context_.settings.contract.is_declared() && !association->is_signaling &&
+        (at_work || association->has_streamed)) {
       CutOff(*association, "may lack the end of an answer");
     } else {
       ++context_.counters.answers_maybe_cut;
@@ -251,9 +247,7 @@ void Ownership::BeginSettling(Parted parted) {
   context_.commons.muted = true;
   for (Socket& socket : context_.sockets.all()) context_.outflow.Drain(socket);
   context_.commits.Conclude(parted);
-  context_.aside.KeepParked();
-  if (parted == Parted::kLivesOn) context_.answers.HandOver();
-  context_.succession.Enter(Settling(context_.now));
+  context_.succession.Enter(Settling(context_.now, /*is_told=*/context_.succession.Is<Draining>()));
   context_.lifecycle.OrderAll();
   context_.uplink->SpendReserve();
   context_.uplink->Retry();
@@ -263,6 +257,7 @@ void Ownership::BeginSettling(Parted parted) {
 void Ownership::StepSettling(Settling& settling) {
   if (context_.now >= settling.slow_peers_until) context_.uplink->AbortFull();
   if (!settling.has_program_ended && context_.commits.may_expose_requests()) {
+    if (context_.now >= settling.watched_until) context_.receipts.open().OnEffect();
     settling.deadline = Settling(context_.now).deadline;
     return;
   }

@@ -34,7 +34,6 @@ class Ownership {
   bool has_long_backlog() const { return !is_caught_up_ && backlog_ >= kLongBacklog; }
   bool has_lost_state() const { return resumed_by_ != kNever; }
   bool has_lost_writes() const { return has_lost_writes_; }  // when it last gave up its place
-  bool may_repeat_effects() const { return may_repeat_effects_; }
 
  private:
   // What becomes of the messages that the program has not read when it loses its place.
@@ -69,8 +68,7 @@ class Ownership {
   bool has_lost_writes_ = false;
   bool is_stop_asked_ = false;
   bool has_succeeded_ = false;
-  bool passes_answers_ = false;      // Draining has seen an open Diameter request
-  bool may_repeat_effects_ = false;  // The predecessor has vanished, and was of 1.0.0.
+  bool passes_answers_ = false;  // Draining has seen an open Diameter request
 };
 
 }  // namespace hitless::exec

@@ -33,7 +33,6 @@ std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {
   }
   Write write{room.header.info, {room.bytes.begin(), room.bytes.begin() + inline_size}, room.header.step};
   write.by_address = room.header.by_address != 0;
-  write.turn = room.header.turn;
   write.payload.resize(size);
   const auto rest = static_cast<ssize_t>(size - inline_size);
   if (rest != 0 && pread(file.get(), &write.payload[inline_size], rest, 0) != rest) return std::nullopt;

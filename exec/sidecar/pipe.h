@@ -24,7 +24,6 @@ struct Record {
   uint64_t sequence = 0;  // of the gateway's event, which is consumed with this record; or zero
   client::MessageName name;
   bool is_suspect = false;  // of having killed a predecessor
-  bool maybe_seen = false;
   int error = 0;
 
   bool is_message() const { return role == Role::kLive && header.kind == Inbound::Kind::kMessage; }

@@ -85,13 +85,7 @@ bool Resets::Withholds(Association& association, client::Message& message) {
   SendDue(association);
   if (Classify(association.transcript.protocol(), message.payload).kind == Move::Kind::kResetAcknowledge) return true;
   ++context_.counters.messages_voided;
-  const sctp_sndrcvinfo info{.sinfo_stream = message.stream,
-                             .sinfo_flags = static_cast<uint16_t>(message.unordered ? SCTP_UNORDERED : 0),
-                             .sinfo_ppid = htonl(message.payload_protocol)};
-  context_.retainer.OnRead({.header = {.info = info},
-                            .payload = message.payload,
-                            .association = association.shared_from_this(),
-                            .name = message.name});
+  context_.receipts.KeepCopy(association, message);
   return true;
 }
 

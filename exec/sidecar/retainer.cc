@@ -11,41 +11,43 @@ constexpr Duration kLongestTick = 250ms;  // Of a pause only this counts, since 
 
 }  // namespace
 
-Retainer::Retainer(Context& context) : context_(context), expiry_(context.settings.retain_for), last_tick_(context.now) { BeginRun(); }
+Retainer::Retainer(Context& context)
+    : context_(context), expiry_(context.settings.retain_for), last_tick_(context.now) {
+  BeginRun();
+}
 
 void Retainer::BeginRun() {
   change_ = {.run = static_cast<uint32_t>(context_.random() | 1), .second = change_.second};
   expiry_.KeepAll();
 }
 
-void Retainer::OnRead(const Record& record) {
-  const client::Up& up = record.association->up;
-  const sctp_sndrcvinfo& info = record.header.info;
-  mailbox::AddToBlock(change_.block, time(nullptr),
-                      {.lineage = record.name.lineage,
-                       .tags = uint64_t{record.name.local_tag} << 32 | record.name.peer_tag,
-                       .tsn = record.name.tsn,
-                       .peer_address = up.peer_addresses.empty() ? ByteView() : AsBytes(up.peer_addresses.front()),
-                       .peer_port = up.peer_port,
-                       .local_port = up.local_port,
-                       .stream = info.sinfo_stream,
-                       .payload_protocol = ntohl(info.sinfo_ppid),
-                       .unordered = (info.sinfo_flags & SCTP_UNORDERED) != 0,
-                       .payload = record.payload});
+void Retainer::Add(const OpenReads::Stored& read, bool is_in_doubt) {
+  const client::Message& message = read.message;
+  mailbox::AddToBlock(change_.block, read.time,
+                      {.lineage = message.name.lineage,
+                       .tags = uint64_t{message.name.local_tag} << 32 | message.name.peer_tag,
+                       .tsn = message.name.tsn,
+                       .peer_address = AsBytes(read.peer_address),
+                       .peer_port = read.peer_port,
+                       .local_port = read.local_port,
+                       .stream = message.stream,
+                       .payload_protocol = message.payload_protocol,
+                       .unordered = message.unordered,
+                       .payload = message.payload});
+  has_doubts_ |= is_in_doubt;
   ++in_block_.reads;
-  in_block_.bytes += record.payload.size();
-  in_block_.smallest = std::min(in_block_.smallest, record.payload.size());
+  in_block_.bytes += message.payload.size();
+  in_block_.smallest = std::min(in_block_.smallest, message.payload.size());
   if (change_.block.size() >= kBytesInBlock) Send();
 }
 
-void Retainer::Undo() {
-  change_.block.clear();
-  in_block_ = {};
+bool Retainer::MayHoldAny() const {
+  return has_doubts_ && context_.counters.messages_read > context_.counters.messages_written;
 }
 
 void Retainer::Save() {
   if (!change_.block.empty()) Send();
-  if (!context_.unfinished.may_hold_any()) expiry_.OnNoDoubt(change_.second);
+  if (!MayHoldAny()) expiry_.OnNoDoubt(change_.second);
 }
 
 void Retainer::Send() {
@@ -96,7 +98,7 @@ void Retainer::Tick() {
 }
 
 void Retainer::Review() {
-  if (!context_.unfinished.may_hold_any()) expiry_.OnNoDoubt(change_.second);
+  if (!MayHoldAny()) expiry_.OnNoDoubt(change_.second);
   const Counters& counters = context_.counters;
   const auto unanswered = static_cast<int64_t>(counters.messages_read - counters.messages_written);
   change_.released_before = expiry_.Review(awake_, {unanswered, context_.threads.Memory(), lacks_room_});

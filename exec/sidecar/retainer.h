@@ -4,7 +4,7 @@
 
 #include "mailbox/aside_item.h"
 #include "sidecar/expiry.h"
-#include "sidecar/pipe.h"
+#include "sidecar/open_reads.h"
 
 namespace hitless::exec {
 
@@ -12,16 +12,15 @@ struct Context;
 
 // Has the pair keep a copy of each message that the program reads (see mailbox::RetainedReads).
 //
-// All that the sidecar infers about a finished message may be wrong. It decides what a successor reads and what is set
-// aside, but it frees no last copy. Only the Expiry releases those. While the pair has no room for copies, or is behind
-// in taking them, the program is not fed.
+// A read may have no receipt, and a contract may be false, so no commit frees a last copy. Only the Expiry releases
+// those. While the pair has no room for copies, or is behind in taking them, the program is not fed.
 class Retainer {
  public:
   explicit Retainer(Context& context);
 
-  void OnRead(const Record& record);
-  void Save();  // It must come before the commit that has those reads.
-  void Undo();
+  // `is_in_doubt` if no receipt will come for it. Such a copy may follow an earlier one of the same read.
+  void Add(const OpenReads::Stored& read, bool is_in_doubt);
+  void Save();     // It must come before the commit that has those reads.
   void KeepAll();  // The program has lost a process or its place, so no copy so far is ever released.
   void Tick();
   bool lacks_room() const;
@@ -32,6 +31,7 @@ class Retainer {
     size_t bytes = 0;
   };
 
+  bool MayHoldAny() const;
   void BeginRun();
   void Send();
   void PollRoom();
@@ -46,6 +46,7 @@ class Retainer {
   std::deque<Request> unanswered_;
   size_t unanswered_bytes_ = 0;
   bool lacks_room_ = false;
+  bool has_doubts_ = false;
 };
 
 }  // namespace hitless::exec

@@ -30,20 +30,17 @@ void SetAside::Add(const Association& association, const client::Message& messag
   unsaved_.push_back(ItemFor(association.up, message, reason));
 }
 
-void SetAside::Park(const Association& association, const client::Message& message) {
-  parked_.emplace(message.name, newly_parked_.emplace_back(ItemFor(association.up, message, Reason::kUnanswered)));
+void SetAside::Add(const OpenReads::Stored& read, Reason reason) {
+  const client::Up up{
+      .peer_addresses = {read.peer_address}, .peer_port = read.peer_port, .local_port = read.local_port};
+  unsaved_.push_back(ItemFor(up, read.message, reason));
 }
 
-void SetAside::Unpark(const client::MessageName& name) {
-  if (auto parked = parked_.extract(name)) finished_[context_.commons.steps].push_back(std::move(parked.mapped().name));
-}
-
-void SetAside::KeepParked() {
-  for (auto& [name, item] : std::exchange(parked_, {})) unsaved_.push_back(std::move(item));
+void SetAside::Withdraw(const client::MessageName& name) {
+  finished_[context_.commits.collected()].push_back(NameOf(name));
 }
 
 void SetAside::Save() {
-  if (!newly_parked_.empty()) outbox_.Add(std::exchange(newly_parked_, {}), /*are_parked=*/true);
   if (unsaved_.empty()) return;
   context_.counters.messages_set_aside += unsaved_.size();
   for (const aside::Item& item : std::span(unsaved_).first(std::min(unsaved_.size(), kMostNamed))) {
@@ -51,7 +48,7 @@ void SetAside::Save() {
         item.peer_address, item.peer_port, item.stream, item.payload.size());
   }
   Log("{} messages are set aside. See `hitless mailbox list`.", unsaved_.size());
-  outbox_.Add(std::exchange(unsaved_, {}), /*are_parked=*/false);
+  outbox_.Add(std::exchange(unsaved_, {}));
 }
 
 void SetAside::Close() {
@@ -60,15 +57,10 @@ void SetAside::Close() {
 }
 
 void SetAside::SaveLastCopies() {
-  for (const AssociationRef& association : context_.associations.OldestFirst()) {
-    for (const Reads::Entry& entry : association->reads.entries()) {
-      if (entry.state == Reads::Entry::State::kNoMessage) continue;
-      last_copies_read_.insert(entry.message.name);
-      if (entry.state == Reads::Entry::State::kFinished) continue;
-      Add(*association, entry.message, Reason::kStateLost);
-      if (!entry.is_open()) in_progress_.push_back(NameOf(entry.message.name));
-    }
+  for (const auto& [id, read] : context_.receipts.open().all()) {
+    if (!read.is_unread) last_copies_read_.insert(read.message.name);
   }
+  context_.receipts.OnStateLost();
   for (const Socket& socket : context_.sockets.all()) {
     for (const Record& record : socket.pipe.records()) {
       const bool is_one = record.is_message() && !record.association->forgotten;
@@ -78,21 +70,13 @@ void SetAside::SaveLastCopies() {
   for (const AssociationRef& association : context_.associations.OldestFirst()) {
     for (const client::Event& event : association->waiting) {
       const auto* const message = event.As<client::Message>();
-      if (!message || association->reads.InheritedFateOf(event.sequence) == ReadMark::Fate::kFinished) continue;
-      Add(*association, *message, Reason::kStateLost);
+      const bool is_finished =
+          event.sequence != 0 && association->reads.InheritedFateOf(event.sequence) == ReadMark::Fate::kFinished;
+      if (message && !is_finished) Add(*association, *message, Reason::kStateLost);
     }
   }
   if (!unsaved_.empty()) Log("The messages that the program has not finished are set aside until it has.");
   Save();
-}
-
-void SetAside::OnLastCopyRead(const client::MessageName& name) {
-  last_copies_read_.insert(name);
-  in_progress_.push_back(NameOf(name));
-}
-
-void SetAside::OnFinished(uint64_t mark) {
-  if (!in_progress_.empty()) std::ranges::move(std::exchange(in_progress_, {}), std::back_inserter(finished_[mark]));
 }
 
 // Its event is consumed with the write, unless the program has yet to read earlier ones.
@@ -133,13 +117,18 @@ void SetAside::ReadSpool() {
         message && !last_copies_read_.contains(message->name)) {
       unsaved_.push_back(ItemFor(spooled_[message->association], *message, Reason::kStateLost));
     }
+    if (const auto* const table = event.As<client::TableChanged>()) {
+      for (const client::Entry& entry : table->changes) spooled_table_.Add(entry);
+    }
     if (const auto* const failed = event.As<client::SendFailed>()) {
       unsaved_.push_back(ItemFor(spooled_[failed->message.association], failed->message, Reason::kUnsent));
       unsaved_.back().name = fmt::format("unsent-{:016x}", failed->name);
     }
   }
+  const bool has_more = status == client::Status::kOk || status == client::Status::kTimedOut;
+  if (!has_more) AddSpooledReads();
   Save();
-  if (status == client::Status::kOk || status == client::Status::kTimedOut) return;
+  if (has_more) return;
   spooled_.clear();
   const bool is_damaged = status == client::Status::kSpoolDamaged;
   spool_ = status == client::Status::kEndOfSpool || is_damaged ? Spool::kReleasing : Spool::kNone;
@@ -147,6 +136,14 @@ void SetAside::ReadSpool() {
     return Log("All that can be read of a damaged spool is set aside. Its file stays: see `hitless spool`.");
   spool_ == Spool::kReleasing ? Log("All of the spool is set aside.")
                               : Log("The spool could not be set aside whole, and stays: see `hitless spool`.");
+}
+
+// The reads that were open when the lineage ended.
+void SetAside::AddSpooledReads() {
+  spooled_table_.Compact();
+  for (const auto& [id, read] : OpenReads::Decode(std::exchange(spooled_table_, {}))) {
+    if (read.request == 0 && !last_copies_read_.contains(read.message.name)) Add(read, Reason::kStateLost);
+  }
 }
 
 void SetAside::WithdrawFinished() {

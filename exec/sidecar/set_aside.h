@@ -16,20 +16,16 @@ class SetAside {
   explicit SetAside(Context& context) : context_(context), outbox_(context) {}
 
   void Add(const Association& association, const client::Message& message, Reason reason);
+  void Add(const OpenReads::Stored& read, Reason reason);
+  void Withdraw(const client::MessageName& name);  // once the commit is safe that has its receipt
   // Passes on all that was added. It must come before the commit that consumes those messages.
   void Save();
   bool is_settled() const { return unsaved_.empty() && finished_.empty() && outbox_.empty(); }
   void Close();  // The library is about to go.
 
-  // The program may still finish it. It counts only if the program loses its place first.
-  void Park(const Association& association, const client::Message& message);
-  void Unpark(const client::MessageName& name);
-  void KeepParked();
-
   // The pair has lost its state. All that the program has not finished is saved now, and withdrawn if it does.
   void SaveLastCopies();
-  void OnLastCopyRead(const client::MessageName& name);
-  void OnFinished(uint64_t mark);  // all that has been read, once that mark is safe
+  void OnLastCopyRead(const client::MessageName& name) { last_copies_read_.insert(name); }
 
   void SendAgain(Association& association, const client::Message& unsent, uint64_t sequence);  // It was fed back.
 
@@ -41,18 +37,17 @@ class SetAside {
   enum class Spool { kNone, kReading, kReleasing };
 
   void ReadSpool();
+  void AddSpooledReads();
   void WithdrawFinished();
 
   Context& context_;
   AsideOutbox outbox_;
   std::vector<aside::Item> unsaved_;
-  std::vector<aside::Item> newly_parked_;
-  std::map<client::MessageName, aside::Item> parked_;  // The pair's copy would be lost with its state.
-  std::vector<std::string> in_progress_;
   std::map<uint64_t, std::vector<std::string>> finished_;  // by the mark that must be safe first
   std::set<client::MessageName> last_copies_read_;         // A spool may have them too.
   Spool spool_ = Spool::kNone;
   std::map<client::Association, client::Up> spooled_;
+  client::Entries spooled_table_;
 };
 
 }  // namespace hitless::exec

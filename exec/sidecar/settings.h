@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "hitless/types.h"
 #include "replay/protocol.h"
+#include "sidecar/contract.h"
 
 namespace hitless::exec {
 
@@ -18,15 +19,16 @@ struct Settings {
   Duration claim_within = 10s;
   Duration stop_within = 1s;  // for a program that has handed over to end, since its successor may be waiting for that
   Duration finish_within = 1s;  // before a handover, for the program to finish what it has read
+  Duration drain_for = 60s;     // Before that, a program with a contract is served until its reads so far are finished.
   Duration retain_for = 60s;    // The pair keeps a copy of each read for at least this long.
   // A send returns only once the pair has it, so that not even one that a timer has caused can be undone. Off because
   // a thread then sends about 2,000 messages a second, against more than 100,000. Turn it on if the program has an
   // effect that neither the filter nor the sidecar can see. See journal/exec-output-commit.md.
   bool fence_every_send = false;
-  // A read is finished at the next rest, though nothing has answered it. A program that only listens then has nothing
-  // set aside at its end, where it would have up to 32,768 messages. Off because a request that a program has put by is
-  // then lost. Turn it on for a program that owes no answers. See journal/exec-unanswered-reads.md.
-  bool one_way = false;
+  // With one, the list of what is in doubt is exact, and with `answer` held requests are answered after a death. There
+  // is none by default because a false one takes unfinished messages for finished. Declare the one that the program
+  // keeps. See journal/exec-receipts.md.
+  Contract contract;
   // A twin's program starts only when its turn comes, so it cannot have given up a waiting `connect`: freeDiameterd
   // tries again only after 30 s. Off because a takeover then waits for the program's start, which was not measured.
   // Turn it on for a program that gives up so. See journal/exec.md.

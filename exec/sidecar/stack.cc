@@ -21,7 +21,7 @@ Stack::Stack(const Settings& settings, const Program& program, Threads& threads,
       context_(settings, commons, poller, threads, earlier) {
   commons.muted = commons.paused = false;
   poller.Watch(client->descriptor(), Poller::Source::kGateway);
-  context_.uplink.emplace(std::move(client), context_.counters,
+  context_.uplink.emplace(std::move(client), context_.receipts.open(), context_.counters,
                           [this](Association& association) { context_.associations.RemoveIfSpent(association); });
 }
 
@@ -52,6 +52,7 @@ void Stack::OnProcessDied(pid_t process) {
 void Stack::OnGateway() {
   if (!AtPresent().uplink || !context_.uplink->client().Receive(events_, 0s)) return;
   for (client::Event& event : events_) {
+    if (context_.commits.must_end_program()) return;  // It must not become the owner again.
     if (context_.uplink) OnEvent(std::move(event));
     context_.ownership.NoteEvent();
   }
@@ -94,6 +95,7 @@ void Stack::OnEvent(client::Event event) {
                  [&](const client::WalResumed&) {
                    Log("The gateway has restarted from its disk, which may have lacked the last moments.");
                  },
+                 [&](const client::SpoolWaits& waits) { Log("{}", waits.reason); },
                  [&](const client::Spooled&) { context_.aside.OnSpooled(); }, [](const auto&) {}},
       event.what);
 }
@@ -110,6 +112,7 @@ Instant Stack::Turn() {
                 context_.aside.Turn(), PaceGateway(), context_.inflow.PumpBacklogs(), AtPresent().inflow.Feed()});
   const bool has_more = !context_.sockets.readable.empty() || context_.commits.has_news();
   context_.sockets.WakePollers();
+  context_.counters.reads_open = context_.receipts.open().all().size();
   return has_more || !context_.outflow.MaySleepUntil(due) ? context_.now : due;
 }
 
@@ -120,7 +123,7 @@ void Stack::Tick() {
     if (socket.awaits_room) context_.sockets.QueueForFeeding(socket);  // It may have been memory that was short.
   }
   if (!context_.succession.Is<Settling>()) CloseDropped();
-  context_.commits.Tick();
+  context_.receipts.Tick();
   context_.aside.Tick();
   context_.retainer.Tick();
   context_.rejoins.Tick();

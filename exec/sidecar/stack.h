@@ -21,6 +21,7 @@ class Stack {
   Instant Turn();
 
   Commits& commits() { return AtPresent().commits; }
+  Receipts& receipts() { return AtPresent().receipts; }
   Ownership& ownership() { return AtPresent().ownership; }
 
   // All the sockets have gone with the processes that used them. What lives on may be no more than a wrapper script.

@@ -65,9 +65,13 @@ Draining::Stage Draining::Step(Instant now, const Facts& facts, Observer& progra
     silence_ = 0s;
     return stage_ = Stage::kWithheld;
   }
-  const bool has_work =
-      !facts.is_clear || facts.sender_waits || facts.has_unanswered || (facts.has_input && stage_ == Stage::kBacklog);
-  if (!has_work && is_silent() && program.Look() == Activity::kAtRest) return stage_ = Stage::kFinished;
+  const bool has_work = facts.sender_waits || facts.has_unfinished || (facts.has_input && stage_ == Stage::kBacklog);
+  // A read may slip past the withholding of what is in its sockets, and only a rest shows that none has. One that needs
+  // no receipt, such as a heartbeat, is given a moment for its answer.
+  const bool has_stopped_reading = !facts.has_input && (facts.is_clear || now >= facts.last_read + kSilence);
+  if (!has_work && facts.has_contract && has_stopped_reading) return stage_ = Stage::kFinished;
+  if (!has_work && facts.is_clear && is_silent() && program.Look() == Activity::kAtRest)
+    return stage_ = Stage::kFinished;
   if (stage_ == Stage::kLastCall && spent_ >= finish_within_ + kSilence) return stage_ = Stage::kOutOfTime;
   if (spent_ >= finish_within_ * 3 / 4) stage_ = Stage::kLastCall;
   return stage_;

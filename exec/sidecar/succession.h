@@ -45,10 +45,9 @@ struct Serving {};
 
 // A planned restart. The program is given nothing more but Diameter's answers, and has `finish_within` to finish.
 //
-// It has finished when it is at rest, has been silent for a moment, and has written as much as it has read: an event
-// loop that holds a request on a timer is at rest too. So is one whose timer paces the parts of an answer, so the
-// silence after what may be such a part is a quarter of the time, up to a second. Time in which the sidecar or the pair
-// stands still does not count.
+// With a contract it has finished once no read is open. Without one it must also be at rest, and have been silent for a
+// moment. A timer may pace the parts of an answer, so the silence after what may be such a part is a quarter of the
+// time, up to a second. Time in which the sidecar or the pair stands still does not count.
 class Draining {
  public:
   enum class Stage {
@@ -59,13 +58,15 @@ class Draining {
     kOutOfTime,
   };
   struct Facts {
+    bool has_contract = false;
     bool is_clear = false;  // All that it has read is committed.
     bool sender_waits = false;
-    bool has_unanswered = false;
+    bool has_unfinished = false;     // reads without a receipt
     bool has_open_requests = false;  // of Diameter, whose answers it must be given
     bool is_pair_stalled = false;    // and the program waits for it
     bool has_input = false;
     Instant last_stir = kLongAgo;
+    Instant last_read = kLongAgo;
     Instant last_part = kLongAgo;  // of what may be an answer in several messages
   };
 
@@ -95,13 +96,15 @@ class Draining {
 
 // The last commit is on its way to the gateway.
 //
-// A program with open Diameter requests is told to stop already now. If it then has an effect, as when it writes out
-// its records, a further commit keeps those requests from its successor. So this phase lasts until
-// that effect, or the program's end.
+// A program with requests that may be given again is told to stop already now. If it then has an effect, as when it
+// writes out its records, a further commit keeps those requests from its successor. So this phase lasts until that
+// effect, or the program's end. What is left of a program that was not told has only a moment to end.
 struct Settling {
-  explicit Settling(Instant now) : slow_peers_until(now + 1s), deadline(now + 3s) {}
+  explicit Settling(Instant now, bool is_told = true)
+      : watched_until(is_told ? kNever : now + 250ms), slow_peers_until(now + 1s), deadline(now + 3s) {}
 
   bool has_program_ended = false;
+  Instant watched_until;
   Instant slow_peers_until;
   Instant deadline;
 };

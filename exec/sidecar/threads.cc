@@ -52,11 +52,9 @@ std::vector<pid_t> ThreadsOf(pid_t process) {
 }
 
 // A thread may end without coming back to wait.
-std::optional<Work> WorkIn(std::atomic<Work>& entry) {
+bool IsAtWork(std::atomic<Work>& entry) {
   Work work = entry;
-  if (work.thread == 0) return std::nullopt;
-  if (kill(work.thread, 0) != 0 && errno == ESRCH && entry.compare_exchange_strong(work, {})) return std::nullopt;
-  return work;
+  return work.thread != 0 && !(kill(work.thread, 0) != 0 && errno == ESRCH && entry.compare_exchange_strong(work, {}));
 }
 
 }  // namespace
@@ -73,13 +71,6 @@ bool Threads::Join(pid_t process) {
 
 void Threads::Leave(pid_t process) {
   if (const auto member = members_.extract(process)) poller_.Forget(member.mapped().get());
-}
-
-std::vector<pid_t> Threads::Ids() const {
-  std::vector<pid_t> ids;
-  ids.reserve(threads_.size());
-  for (const auto& [id, thread] : threads_) ids.push_back(id);
-  return ids;
 }
 
 size_t Threads::Memory() const {
@@ -169,7 +160,7 @@ Activity Threads::Look() {
   if ((!is_alone && CpuTime() != time_before) || forks_seen_ != commons_.forks) return Activity::kRunning;
   // A thread that sleeps may be waiting for us. It says so before it sleeps, so we look at that last.
   if (const uint32_t waits = commons_.waits; std::exchange(waits_seen_, waits) != waits) return Activity::kRunning;
-  const size_t at_work = SocketsAtWork().size();
+  const size_t at_work = std::ranges::count_if(std::span(commons_.at_work).first(commons_.at_work_used), IsAtWork);
   return at_work == 0 ? Activity::kAtRest : at_work < alive ? Activity::kSomeAtWork : Activity::kAllAtWork;
 }
 
@@ -180,16 +171,7 @@ bool Threads::HasJustRun() {
 }
 
 bool Threads::HasThreadAtWork() {
-  return std::ranges::any_of(std::span(commons_.at_work).first(commons_.at_work_used),
-                             [](std::atomic<Work>& entry) { return WorkIn(entry).has_value(); });
-}
-
-std::vector<uint32_t> Threads::SocketsAtWork() {
-  std::vector<uint32_t> sockets;
-  for (std::atomic<Work>& entry : std::span(commons_.at_work).first(commons_.at_work_used)) {
-    if (const std::optional<Work> work = WorkIn(entry)) sockets.push_back(work->socket);
-  }
-  return sockets;
+  return std::ranges::any_of(std::span(commons_.at_work).first(commons_.at_work_used), IsAtWork);
 }
 
 }  // namespace hitless::exec

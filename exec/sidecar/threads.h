@@ -17,12 +17,9 @@ class Threads final : public Observer {
   Activity Look() override;
   bool HasThreadAtWork() override;
   bool HasJustRun() override;
-  // For each thread that is at work, the slot of the socket from which it has read.
-  std::vector<uint32_t> SocketsAtWork();
-  std::vector<pid_t> Ids() const;  // as of the last look
-  size_t Memory() const;           // the bytes that its processes have written to, resident or swapped
+  size_t Memory() const;  // the bytes that its processes have written to, resident or swapped
 
-  // A process *joins* before it first reads or sends, and leaves if it exits with all its messages finished. The end of
+  // A process *joins* before it first reads or sends, and leaves if it exits in good order. The end of
   // one that has not left is reported to the poller, as Source::kProcess.
   bool Join(pid_t process);  // false if it has ended already
   void Leave(pid_t process);

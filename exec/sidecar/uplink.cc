@@ -47,10 +47,9 @@ void Uplink::Retry() {
 }
 
 std::vector<AssociationRef> Uplink::Unconsumed() const {
-  std::vector<AssociationRef> all(holding_.begin(), holding_.end());
-  for (const AssociationRef& association : listed_) {
-    if (!association->reads.empty() && !holding_.contains(association)) all.push_back(association);
-  }
+  std::vector<AssociationRef> all;
+  std::ranges::copy_if(listed_, std::back_inserter(all),
+                       [](const AssociationRef& each) { return !each->reads.empty(); });
   return all;
 }
 
@@ -60,67 +59,86 @@ size_t Uplink::CountWrites(Association& association, uint64_t step) const {
   return std::ranges::find_if(writes, [&](const Write& write) { return write.step > step; }) - writes.begin();
 }
 
+// A rest or a call says nothing of a write that is left out, so it waits for that.
+OpenReads::Step Uplink::ReceiptsOf(const Terms& terms) const {
+  if (!full_.empty() || !terms.has_all_writes) return {};
+  return {.complete_through = terms.step, .is_at_rest = terms.is_clean};
+}
+
 Uplink::Outcome Uplink::Commit(const Terms& terms) {
-  for (const AssociationRef& association : holding_) {
-    if (terms.is_clean && association->reads.has_fresh()) Note(*association);
-  }
   const std::vector<AssociationRef> due = std::exchange(listed_, {});
   std::vector<Part> parts;
-  for (const AssociationRef& each : due) parts.push_back({each.get(), CountWrites(*each, terms.step)});
+  for (const AssociationRef& each : due)
+    parts.push_back({each.get(), CountWrites(*each, terms.step), each->reads.entries().size()});
   const bool borrows = has_output_ && !is_reserve_spent_;
   if (borrows) client_->OpenReserve();
-  const bool is_clean = terms.is_clean && full_.empty();
-  const Attempt attempt = Submit(parts, is_clean ? Stage::kLastClean : Stage::kLastDoubtful);
-  const Outcome outcome = attempt == Attempt::kJammed  ? Outcome::kJammed
-                          : attempt != Attempt::kDone  ? CommitInParts(due, terms)
-                          : is_clean == terms.is_clean ? Outcome::kAsAsked
-                                                       : Outcome::kDoubtful;
+  OpenReads::Step whole = ReceiptsOf(terms);
+  whole.changes = open_.changes();
+  Attempt attempt = Submit(parts, Stage::kLast, std::move(whole));
+  if (attempt == Attempt::kTooLarge || attempt == Attempt::kRefused) attempt = CommitInParts(due, terms);
   if (borrows) client_->CloseReserve();
 
   has_output_ = false;
+  const bool is_done = attempt == Attempt::kDone;
   for (const AssociationRef& association : due) {
     Dues& dues = association->dues;
     dues.listed = false;
-    if (outcome != Outcome::kJammed) End(*association);
+    if (is_done) End(*association);
     const bool has_writes = !dues.writes.empty() || dues.ending != Ending::kNone;
-    const bool has_reads = association->reads.PlanFor({}).consumed != 0;
-    if (outcome == Outcome::kJammed || has_reads || (has_writes && !full_.contains(association))) Note(*association);
-    if (!association->reads.empty()) {
-      holding_.insert(association);
-    } else {
-      holding_.erase(association);
-      if (association->down) on_consumed_(*association);
-    }
+    if (!is_done || (has_writes && !full_.contains(association))) Note(*association);
+    if (association->down && association->reads.empty()) on_consumed_(*association);
   }
-  if (outcome == Outcome::kJammed) return outcome;
+  if (!is_done) return attempt == Attempt::kTableFull ? Outcome::kTableFull : Outcome::kJammed;
   (unaccepted_.empty() ? accepted_step_ : unaccepted_.back().step) = terms.step;
-  return outcome;
+  return terms.is_clean && !full_.empty() ? Outcome::kDoubtful : Outcome::kAsAsked;
 }
 
 void Uplink::PlaceOrders() {
   for (const std::function<void()>& order : std::exchange(orders_, {})) order();
 }
 
-// It is too large, or some send queue is full. Each prefix of its parts is a doubtful commit: first all marks, then the
-// writes in the order in which they were made, and last what is consumed and ended.
-Uplink::Outcome Uplink::CommitInParts(const std::vector<AssociationRef>& due, const Terms& terms) {
+// It is too large, or some send queue is full. Each prefix of its parts is a doubtful commit: first all reads go into
+// the table, then come the writes in the order in which they were made, and last the other receipts and the endings.
+Uplink::Attempt Uplink::CommitInParts(const std::vector<AssociationRef>& due, const Terms& terms) {
   std::vector<Part> parts;
-  for (const AssociationRef& each : due) parts.push_back({each.get()});
-  if (!SubmitWithoutWrites(parts, Stage::kEarly) || !SubmitWrites(due, terms.step)) return Outcome::kJammed;
-  const bool is_clean = terms.is_clean && full_.empty();
-  if (!SubmitWithoutWrites(parts, is_clean ? Stage::kLastClean : Stage::kLastDoubtful)) return Outcome::kJammed;
-  return is_clean == terms.is_clean ? Outcome::kAsAsked : Outcome::kDoubtful;
+  for (const AssociationRef& each : due) parts.push_back({each.get(), 0, each->reads.entries().size()});
+  Attempt attempt = SubmitChanges();
+  if (attempt == Attempt::kDone) attempt = SubmitWithoutWrites(parts, Stage::kEarly);
+  if (attempt == Attempt::kDone) attempt = SubmitWrites(due, terms.step);
+  if (attempt != Attempt::kDone) return attempt;
+  const OpenReads::Step receipts = ReceiptsOf(terms);
+  open_.Settle(receipts.complete_through, receipts.is_at_rest);
+  attempt = SubmitChanges();
+  for (Part& part : parts) part.reads = 0;
+  return attempt == Attempt::kDone ? SubmitWithoutWrites(parts, Stage::kLast) : attempt;
 }
 
-bool Uplink::SubmitWithoutWrites(std::span<const Part> parts, Stage stage) {
-  const Attempt attempt = Submit(parts, stage);
-  if (attempt != Attempt::kTooLarge) return attempt == Attempt::kDone;
-  HITLESS_ASSERT(parts.size() > 1);
-  const size_t half = parts.size() / 2;
-  return SubmitWithoutWrites(parts.first(half), stage) && SubmitWithoutWrites(parts.subspan(half), stage);
+Uplink::Attempt Uplink::SubmitChanges() {
+  for (size_t most = client::kMaxChangesInCommit; open_.changes() != 0;) {
+    most = std::min(most, open_.changes());
+    const Attempt attempt = Submit({}, Stage::kEarly, {.changes = most});
+    if (attempt != Attempt::kDone && attempt != Attempt::kTooLarge) return attempt;
+    if (attempt == Attempt::kTooLarge) most /= 2;
+    HITLESS_ASSERT(most != 0);
+  }
+  return Attempt::kDone;
 }
 
-bool Uplink::SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step) {
+Uplink::Attempt Uplink::SubmitWithoutWrites(std::span<const Part> parts, Stage stage) {
+  Attempt attempt = Submit(parts, stage);
+  if (attempt != Attempt::kTooLarge) return attempt;
+  if (parts.size() > 1) {
+    attempt = SubmitWithoutWrites(parts.first(parts.size() / 2), stage);
+    return attempt == Attempt::kDone ? SubmitWithoutWrites(parts.subspan(parts.size() / 2), stage) : attempt;
+  }
+  const auto [association, writes, reads] = parts.front();
+  HITLESS_ASSERT(reads > 1);
+  const std::array halves{Part{association, 0, reads / 2}, Part{association, 0, reads - reads / 2}};
+  attempt = SubmitWithoutWrites(std::span(halves).first(1), stage);
+  return attempt == Attempt::kDone ? SubmitWithoutWrites(std::span(halves).last(1), stage) : attempt;
+}
+
+Uplink::Attempt Uplink::SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step) {
   using Turn = std::pair<uint64_t, Association*>;
   std::deque<Turn> turns;
   for (const AssociationRef& each : due) {
@@ -135,7 +153,7 @@ bool Uplink::SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step)
     for (auto turn = turns.begin(); turn != end; ++turn) ++counts[turn->second];
     std::vector<Part> parts;
     for (const auto& [association, count] : counts) parts.push_back({association, count});
-    switch (Submit(parts, Stage::kEarly)) {
+    switch (const Attempt attempt = Submit(parts, Stage::kEarly)) {
       case Attempt::kDone:
         turns.erase(turns.begin(), end);
         break;
@@ -146,11 +164,11 @@ bool Uplink::SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step)
       case Attempt::kRefused:
         std::erase_if(turns, [&](const Turn& turn) { return full_.contains(turn.second->shared_from_this()); });
         break;
-      case Attempt::kJammed:
-        return false;
+      default:
+        return attempt;
     }
   }
-  return true;
+  return Attempt::kDone;
 }
 
 // The transcript with those writes, if it changes. A request whose answer is not among them stays unanswered in it, so
@@ -181,9 +199,8 @@ std::optional<Transcript> Uplink::TranscriptAfter(const Part& part, Stage stage)
 }
 
 // One commit of the gateway's. Unless it is done, nothing has changed but the list of the full.
-Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage) {
+Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage, OpenReads::Step step) {
   struct Change {
-    Reads::Terms terms;
     Reads::Plan plan;
     std::optional<Transcript> transcript;
     std::optional<Bytes> checkpoint;
@@ -196,11 +213,10 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage) {
     const Part& part = parts[index];
     const Association& association = *part.association;
     Change& change = changes[index];
-    change.terms = {stage == Stage::kLastClean, UINT64_MAX, client::kMaxUncommittedEvents};
-    for (size_t i = part.writes; i < association.dues.writes.size(); ++i) {
-      change.terms.written_through = std::min(change.terms.written_through, association.dues.writes[i].step - 1);
+    change.plan = association.reads.PlanFor(part.reads);
+    for (size_t i = 0; i < change.plan.consumed; ++i) {
+      if (const OpenReads::Id read = association.reads.entries()[i].read) step.consumed.push_back(read);
     }
-    change.plan = association.reads.PlanFor(change.terms);
     change.transcript = TranscriptAfter(part, stage);
     if (change.transcript || change.plan.mark) {
       change.checkpoint = Save(change.transcript.value_or(association.transcript),
@@ -212,18 +228,28 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage) {
     }
     consumed += change.plan.consumed;
     for (size_t i = 0; i < part.writes; ++i) {
-      bytes += sends.emplace_back(ToOutgoing(association, association.dues.writes[i])).payload.size();
+      const Write& write = association.dues.writes[i];
+      bytes += sends.emplace_back(ToOutgoing(association, write)).payload.size();
+      step.writes.push_back(write.step);
+      if (write.forwards == 0) continue;
+      step.forwards.push_back(
+          {write.forwards, {association.up.association, HopByHopOf(write.payload), IdentityOfRequest(write.payload)}});
     }
     if (std::max(sends.size(), progress.size()) > client::kMaxSendsInCommit || bytes > client::kMaxBytesInCommit ||
         consumed > client::kMaxUncommittedEvents) {
       return Attempt::kTooLarge;
     }
   }
+  const OpenReads::Plan table = open_.PlanFor(step);
+  if (table.count > client::kMaxChangesInCommit || table.entries.packed().size() > client::kMaxBytesOfChanges) {
+    return Attempt::kTooLarge;
+  }
 
   std::optional<Bytes> checkpoint;
   if (committed_checkpoint_ != checkpoint_) Encoder{checkpoint.emplace()}(checkpoint_);
-  if (!progress.empty() || !sends.empty() || checkpoint || has_answers_) {
-    const client::Result result = client_->CommitProgress(progress, sends, checkpoint);
+  if (!progress.empty() || !sends.empty() || checkpoint || has_answers_ || table.count != 0) {
+    const client::Result result = client_->CommitProgress(progress, sends, checkpoint, {}, table.entries);
+    if (result.status == client::Status::kTableFull) return Attempt::kTableFull;
     // An overloaded gateway will take the step whole, once it has taken the earlier ones. A peer may never make room.
     const bool waits_for_peers = result.full != 0 || unaccepted_.empty();
     if (result.status == client::Status::kQueueFull && !sends.empty() && waits_for_peers) {
@@ -238,6 +264,7 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage) {
   }
   if (checkpoint) committed_checkpoint_ = checkpoint_;
   has_answers_ = false;
+  open_.OnCommitted(step, table);
   for (size_t index = 0; index < parts.size(); ++index) {
     Association& association = *parts[index].association;
     Dues& dues = association.dues;
@@ -245,7 +272,7 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage) {
     for (size_t count = parts[index].writes; count > 0; --count, dues.writes.pop_front()) {
       dues.charge -= dues.writes.front().charge();
     }
-    association.reads.OnCommitted(change.terms, change.plan);
+    association.reads.OnCommitted(change.plan);
     if (change.plan.consumed != 0) association.up_sequence = 0;
     if (change.transcript) association.transcript = *std::move(change.transcript);
     if (change.checkpoint) association.up.checkpoint = *std::move(change.checkpoint);
@@ -301,7 +328,6 @@ void Uplink::WriteOff() {
   for (const AssociationRef& association : std::exchange(listed_, {})) {
     counters_.writes_lost += std::exchange(association->dues, {}).writes.size();
   }
-  holding_.clear();
   orders_.clear();
   committed_checkpoint_.reset();
   has_output_ = has_answers_ = is_reserve_spent_ = false;

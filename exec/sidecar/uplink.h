@@ -12,35 +12,38 @@ namespace hitless::exec {
 // What one sidecar leaves to the next.
 struct ApplicationCheckpoint {
   bool settled = true;          // it has left in good order
-  uint32_t maybe_lost = 0;      // reads that were taken as finished with no sign of an answer
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
-  bool marks_reads = false;     // so no unmarked one has had an effect. A sidecar of 1.0.0 does not.
 
   friend bool operator==(const ApplicationCheckpoint&, const ApplicationCheckpoint&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.settled, self.maybe_lost, self.ports, Appended(self.marks_reads));
+    uint32_t maybe_lost = 0;  // Only a sidecar of 2.0.1 reads these two.
+    bool marks_reads = true;
+    visit(self.settled, maybe_lost, self.ports, Appended(marks_reads));
   }
 };
 
 // Turns the associations' reads and dues into commits.
 //
-// A write is never accepted before the reads that came before it are consumed or marked, nor before an earlier write
-// that the gateway has room for. An ending or an order comes behind all of those.
+// A write is never accepted before the reads that came before it are consumed, nor before an earlier write that the
+// gateway has room for. An ending or an order comes behind all of those, and so does a receipt that is no write.
 class Uplink {
  public:
   struct Terms {
     bool is_clean = false;
-    uint64_t step = 0;  // Later writes wait for the next commit.
+    uint64_t step = 0;           // Later writes wait for the next commit.
+    bool has_all_writes = true;  // None waits for a handshake.
   };
   enum class Outcome {
     kAsAsked,
-    kDoubtful,  // Some send queue has no room for its writes, so no read counts as finished.
+    kDoubtful,  // Some send queue has no room for its writes, so the rest does not count.
     kJammed,    // The library takes nothing at present, as behind an overloaded gateway.
+    kTableFull,
   };
 
   // `on_consumed` is called for an association that has ended, when it has no unconsumed reads left.
-  Uplink(std::unique_ptr<client::Client> client, Counters& counters, std::function<void(Association&)> on_consumed)
-      : client_(std::move(client)), counters_(counters), on_consumed_(std::move(on_consumed)) {}
+  Uplink(std::unique_ptr<client::Client> client, OpenReads& open, Counters& counters,
+         std::function<void(Association&)> on_consumed)
+      : client_(std::move(client)), open_(open), counters_(counters), on_consumed_(std::move(on_consumed)) {}
 
   client::Client& client() { return *client_; }
   ApplicationCheckpoint& checkpoint() { return checkpoint_; }
@@ -52,7 +55,9 @@ class Uplink {
   void Retry();  // those whose send queue was full
 
   bool has_output() const { return has_output_ || !orders_.empty(); }
-  bool has_dues() const { return !listed_.empty() || has_answers_ || committed_checkpoint_ != checkpoint_; }
+  bool has_dues() const {
+    return !listed_.empty() || has_answers_ || open_.has_dues() || committed_checkpoint_ != checkpoint_;
+  }
   bool has_writes_left_out() const { return !full_.empty(); }
   // All with reads that are unconsumed.
   std::vector<AssociationRef> Unconsumed() const;
@@ -78,13 +83,13 @@ class Uplink {
   struct Part {
     Association* association = nullptr;
     size_t writes = 0;  // its first so many
+    size_t reads = 0;   // likewise
   };
   enum class Stage {
     kEarly,  // More of this commit follows.
-    kLastDoubtful,
-    kLastClean,
+    kLast,
   };
-  enum class Attempt { kDone, kTooLarge, kRefused, kJammed };
+  enum class Attempt { kDone, kTooLarge, kRefused, kJammed, kTableFull };
   struct Unaccepted {
     client::Ticket ticket = 0;
     size_t writes = 0;
@@ -92,20 +97,22 @@ class Uplink {
   };
 
   size_t CountWrites(Association& association, uint64_t step) const;
-  Outcome CommitInParts(const std::vector<AssociationRef>& due, const Terms& terms);
-  bool SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step);
-  bool SubmitWithoutWrites(std::span<const Part> parts, Stage stage);
-  Attempt Submit(std::span<const Part> parts, Stage stage);
+  OpenReads::Step ReceiptsOf(const Terms& terms) const;
+  Attempt CommitInParts(const std::vector<AssociationRef>& due, const Terms& terms);
+  Attempt SubmitChanges();
+  Attempt SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step);
+  Attempt SubmitWithoutWrites(std::span<const Part> parts, Stage stage);
+  Attempt Submit(std::span<const Part> parts, Stage stage, OpenReads::Step step = {});
   std::optional<Transcript> TranscriptAfter(const Part& part, Stage stage) const;
   void End(Association& association);
 
   std::unique_ptr<client::Client> client_;
+  OpenReads& open_;
   Counters& counters_;
   std::function<void(Association&)> on_consumed_;
   ApplicationCheckpoint checkpoint_;
   std::optional<ApplicationCheckpoint> committed_checkpoint_;
   std::vector<AssociationRef> listed_;
-  std::set<AssociationRef> holding_;  // reads that were left unconsumed
   std::set<AssociationRef> full_;
   std::vector<std::function<void()>> orders_;
   std::deque<Unaccepted> unaccepted_;

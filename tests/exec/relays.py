@@ -69,10 +69,10 @@ class Guest(Program):
 
 
 class UnderExec(Program):
-    def __init__(self, setting, pair, host, application, command, cold):
+    def __init__(self, setting, pair, host, application, command, cold, contract):
         options = ["--application", application, "--key-file", configuration.key_file(setting, "application")]
         options += ["--gateway", ",".join(map(str, pair.endpoints(host)))] + ["--cold-standby"] * cold
-        options += ["--aside", setting.path(f"{application}.sqlite")]
+        options += ["--aside", setting.path(f"{application}.sqlite"), "--finished-by", contract]
         name = f"{application} on {host.name}"
         super().__init__(
             name, [setting.hitless(), "exec", *options, "--", *command], setting.log(name.replace(" ", "-"))
@@ -114,7 +114,8 @@ class Relay:
         command = ["osmo-stp" if protocol == "m3ua" else "freeDiameterd", "-c", path]
         hosts = [pair.topology.application] if placement == "remote" else pair.topology.machines.values()
         cold = protocol == "diameter"  # It gives up a connect that has waited for long.
-        self.instances = [UnderExec(setting, pair, host, self.application, command, cold) for host in hosts]
+        contract = "rest" if protocol == "m3ua" else "answer"
+        self.instances = [UnderExec(setting, pair, host, self.application, command, cold, contract) for host in hosts]
         self.lost_before = {"there": set(), "back": set()}
         self.repeats_before = 0
 
@@ -131,7 +132,7 @@ class Relay:
         return min(int(waited[1]) / 1000, LONGEST_RANDOM_WAIT_S) if waited and self.protocol == "diameter" else 0
 
     def judge(self, report, program_died):
-        """No message is lost. Only a Diameter relay that has died repeats any, and those are marked."""
+        """No message is lost or repeated."""
         lost = {}
         for way, before in self.lost_before.items():
             self.lost_before[way] = set(range(report["sent"])) - set(report[way])
@@ -144,7 +145,7 @@ class Relay:
         print(f"  {self.application}: lost {len(lost['there'])} there and {len(lost['back'])} back; repeated {repeats}")
         if any(lost.values()):
             yield "Messages were lost."
-        if repeats and not program_died:
+        if repeats:
             yield f"{repeats} requests were repeated."
         own_wait_s = self.random_wait_s() if program_died is not None else 0
         if report["worst_s"] - own_wait_s > PROMISED_STALL_S:

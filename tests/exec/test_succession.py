@@ -4,6 +4,7 @@ import itertools
 import select
 import signal
 import sys
+import time
 
 import pytest
 import sockets
@@ -79,9 +80,9 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     second.terminate()
     before, after = first.counters(), second.counters()
     assert (before["messages_read"], before["writes_lost"], after["messages_read"]) == (2, 0, 8)
-    unanswered = 0 if mode else after["messages_read"]
-    assert before["unread_handed_over"] <= 7 and unanswered <= after["messages_set_aside"] <= unanswered + 2
-    assert (after["associations_inherited"], after["sudden_successions"], after["reads_maybe_repeated"]) == (3, 0, 0)
+    assert before["unread_handed_over"] <= 7 and before["messages_set_aside"] + after["messages_set_aside"] <= 2
+    assert after["reads_in_doubt"] == (0 if mode else after["messages_read"])
+    assert (after["associations_inherited"], after["sudden_successions"]) == (3, 0)
 
 
 def test_a_socket_that_is_not_read_holds_up_no_other(linux, program):
@@ -97,7 +98,7 @@ def test_a_socket_that_is_not_read_holds_up_no_other(linux, program):
     assert {stalled.receive()[0] for _ in range(sent)} == {sockets.brief(bytes(50_000))}
 
 
-def test_a_twin_takes_over_from_one_that_hangs_which_then_finds_its_sockets_broken(linux, program):
+def test_a_twin_takes_over_from_one_that_hangs_and_that_one_is_ended_over_what_it_has_read(linux, program):
     first, port = program(), next(_ports)
     door = listen(first, port)
     peer, ours = visit(linux, port), door.accept()
@@ -112,17 +113,25 @@ def test_a_twin_takes_over_from_one_that_hangs_which_then_finds_its_sockets_brok
     ours.send(b"from the deposed")
     assert ours.receive() == ("offered to both", END)
     first.send_signal(signal.SIGCONT)
-    with pytest.raises(ConnectionResetError):
-        ours.receive()
+    assert first.wait(TIMEOUT_S) == 125
     twins.send(b"from the twin")
     assert peer.receive() == ("from the twin", END)
-    first.terminate()
     assert first.counters()["writes_lost"] == 1
     second.terminate()
-    assert (second.counters()["sudden_successions"], second.counters()["reads_maybe_repeated"]) == (
-        1,
-        0,
-    )  # Its effects would have waited.
+    assert second.counters()["sudden_successions"] == 1
+
+
+def test_a_twin_that_hangs_with_nothing_read_finds_its_sockets_broken(linux, program):
+    first, port = program(), next(_ports)
+    door = listen(first, port)
+    _, ours = visit(linux, port), door.accept()
+    twins_door = listen(program(), port)
+    time.sleep(0.2)  # for its last commit to be accepted
+    first.send_signal(signal.SIGSTOP)
+    twins_door.accept()
+    first.send_signal(signal.SIGCONT)
+    with pytest.raises(ConnectionResetError):
+        ours.receive()
 
 
 def set_up_ng(asker, answerer, answer=NG_SETUP_RESPONSE):

@@ -224,6 +224,12 @@ TEST_F(FenceTest, MappingsThatCannotReachTheOutsideChangeNothing) {
   EXPECT_EQ(work.unseen, "");
 }
 
+TEST_F(FenceTest, ASharedMappingOfDevZeroIsAnonymous) {
+  const Descriptor zeros(open("/dev/zero", O_RDWR));
+  EXPECT_FALSE(IsStopped([&] { static_cast<void>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, zeros.get(), 0)); }));
+  EXPECT_EQ(work.unseen, "");
+}
+
 TEST_F(FenceTest, IoUringMakesEverySendWait) {
   EXPECT_TRUE(IsStopped([] { syscall(SYS_io_uring_setup, 1, nullptr); }));
   EXPECT_EQ(work.unseen, "it uses io_uring");

@@ -8,7 +8,7 @@ import time
 
 import hitless
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import BY_REST, TIMEOUT_S, eventually
 
 ECHO = """
 ours = listening().accept()[0]
@@ -66,7 +66,7 @@ def test_an_exit_commits_the_sends_and_a_failure_leaves_the_reads_in_doubt(run, 
 
 
 def test_an_exit_sets_aside_a_read_that_nothing_has_answered(run, peer, port, aside):
-    first = run(ECHO % "os._exit(0)")
+    first = run(ECHO % "os._exit(0)", *BY_REST)
     association = peer.connect(port)
     peer.send(association, b"request")
     first.wait(TIMEOUT_S)
@@ -238,7 +238,17 @@ def test_a_deposed_program_is_ended_before_it_acts_on_what_its_twin_has_read_aga
     second.tell()
     assert peer.await_messages(1) == [b"request"]
     os.kill(first.pid, signal.SIGCONT)
-    eventually(lambda: "twin has taken over" in first.log())
-    first.tell()
-    first.wait(TIMEOUT_S)
+    assert first.wait(TIMEOUT_S) == 125
     assert ledger.read_bytes() == b"request"
+
+
+def test_a_death_sets_nothing_aside_behind_large_answers(run, peer, port, aside):
+    text = """
+ours = listening().accept()[0]; ours.recv(100)
+for _ in range(3): ours.send(bytes(200_000))
+os.abort()
+"""
+    program, association = run(text), peer.connect(port)
+    peer.send(association, b"request")
+    program.wait()
+    assert (answers_of_a_successor(run, peer, association), aside.payloads()) == ([b"request"], [])

@@ -365,7 +365,8 @@ def test_no_answer_is_read_again_that_version_1_had_given_early(lab, name, run, 
     sent = [diameter(REQUEST, 1), diameter(ANSWER, 1), diameter(REQUEST, 2), diameter(ANSWER, 2)]
     for message in sent:
         peer.send(association, message, payload_protocol=46)
-    with hitless.Client(name, [lab.endpoint(node) for node in "ab"], auto_commit=False, per_association=True) as old:
+    endpoints = [lab.endpoint(node) for node in "ab"]
+    with hitless.Client(name, endpoints, auto_commit=False, per_association=True, pair="lab") as old:
         is_first_answer = lambda event: isinstance(event, hitless.Message) and event.payload == sent[1]
         (early,) = eventually(lambda: list(filter(is_first_answer, old.receive(0.01))))
         checkpoint = struct.pack("<9xQ14x", early.sequence)  # as d15bcc54 writes it

@@ -6,7 +6,7 @@ import time
 
 import hitless
 import pytest
-from lab import eventually
+from lab import BY_CALL, eventually
 
 SHUTDOWN_EVENT, COMM_LOST, SHUTDOWN_COMP = "event", "1", "3"
 # It reads one message, and the rest only when it is told to.
@@ -59,9 +59,11 @@ def test_a_stopped_program_is_not_shown_a_graceful_end_behind_withheld_messages(
 
 
 def test_a_deposed_twin_is_not_shown_an_end_of_file_behind_withheld_messages(run, peer, port):
-    program = run(READER % "SOCK_STREAM")
+    """It has finished the one that it has read, or it would be ended."""
+    program = run(READER.replace("[:1])", "[:1]), done(last_read())") % "SOCK_STREAM", *BY_CALL)
     program.await_turn()
     send_and_shut_down(program, peer, port, 3)
+    time.sleep(1.5)  # for the receipt of a program that does not rest
     twin = run(READER % "SOCK_STREAM")
     program.send_signal(signal.SIGSTOP)
     twin.await_turn()

@@ -45,7 +45,8 @@ def obedient(tmp_path_factory):
 def test_an_ngap_server_answers_each_message_once_through_restarts_kills_and_takeovers(
     run, peer, port, lab, aside, amf
 ):
-    program, links = run(amf), [peer.connect(port) for _ in range(8)]
+    options = "--on-succession", "keep", "--answer-key", "2:20"
+    program, links = run(amf, *options), [peer.connect(port) for _ in range(8)]
     for each in links:
         peer.send(each, SETUP, payload_protocol=NGAP)
     peer.await_messages(len(links))
@@ -60,17 +61,11 @@ def test_an_ngap_server_answers_each_message_once_through_restarts_kills_and_tak
             assert program.wait(TIMEOUT_S) == 128 + signal.SIGKILL
         else:
             strike(lab, fault, program)
-        program = program if fault == "takeover" else run(amf, "--on-succession", "keep")
-        eventually(lambda: len({each[3:] for each in peer.got() + aside.payloads()}) == len(sent) + 1)
-    listed = aside.payloads()
+        program = program if fault == "takeover" else run(amf, *options)
+        eventually(lambda: len({each[3:] for each in peer.got()}) == len(sent) + 1)
+    assert aside.payloads() == []
     for number, each in enumerate(links):
-        got = peer.got(each)
-        due = [
-            b"\0\4" + asked[2:]
-            for asked in sent[number :: len(links)]
-            if asked not in listed or b"\0\4" + asked[2:] in got
-        ]
-        assert got == [SETUP_RESPONSE, *due]
+        assert peer.got(each) == [SETUP_RESPONSE, *(b"\0\4" + asked[2:] for asked in sent[number :: len(links)])]
     assert {each.payload_protocol for each in peer.of(hitless.Message)} == {NGAP}
     assert not peer.of(hitless.Down)
 
@@ -148,18 +143,14 @@ def test_a_message_at_which_it_panics_is_set_aside(run, peer, port, aside, obedi
     assert peer.await_messages(1) == [b"echo"]
 
 
-def test_the_queue_of_a_goroutine_is_set_aside_at_a_restart(run, peer, port, aside, obedient):
+def test_the_queue_of_a_goroutine_is_kept_at_a_restart(run, peer, port, aside, obedient):
     first, association = run(obedient, "--finish-within", 0.2), peer.connect(port)
     sent = [b"store %d" % number for number in range(500)]
-    for number, each in enumerate(sent):
+    for each in sent:
         peer.send(association, each)
-        if number < 40:  # The goroutine shows itself by an effect while the reader waits.
-            eventually(lambda: each in first.output().splitlines())
-            time.sleep(0.03)
     peer.await_messages(len(sent))
     first.stop()
     run(obedient)
     peer.send(association, b"the end")
     peer.await_last(b"the end")
-    assert set(sent) <= set(aside.payloads() + first.output().splitlines())
     assert set(sent) <= set(aside.retained())

@@ -7,8 +7,11 @@ import time
 from pathlib import Path
 
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import BY_CALL, BY_ECHO, TIMEOUT_S, eventually
 from test_reads import ECHO, TWO_WAY_RELAY, diameter, send_numbers
+
+# The program is served no longer, so only --finish-within lets it finish.
+AT_ONCE = *BY_ECHO, "--drain-for", 0.01
 
 
 def test_a_planned_restart_under_a_backlog_loses_and_repeats_nothing(run, peer, port):
@@ -35,7 +38,7 @@ def test_planned_restarts_lose_no_answer_that_waits_for_a_slow_peer(run, peer, p
 
 
 def test_a_planned_restart_waits_for_a_thread_that_sleeps_over_its_message(run, peer, port):
-    first = run(ECHO % "time.sleep(0.5)", "--finish-within", 20)
+    first = run(ECHO % "time.sleep(0.5)", *AT_ONCE, "--finish-within", 20)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     first.stop()
@@ -53,17 +56,17 @@ def test_the_message_of_a_thread_that_outstays_a_planned_restart_is_set_aside(ru
 
 @pytest.mark.parametrize("how", ["crash", "kill", "stop"])
 def test_a_request_that_had_been_put_by_for_long_is_set_aside(run, peer, port, aside, how):
-    first = run(ECHO % "select.select([ours], [], [])")
+    first = run(ECHO % "select.select([ours], [], [])", *BY_CALL, "--drain-for", 0.1)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     time.sleep(0.3)
     getattr(first, how)()
     run(ECHO % "")
-    assert aside.await_payloads(1, "unanswered") == [b"request"]
+    assert aside.await_payloads(1, "in_doubt") == [b"request"]
 
 
 def test_a_planned_restart_gives_an_event_loop_its_time_for_a_request_that_it_has_put_by(run, peer, port):
-    first = run(ECHO % "select.select([ours, sys.stdin], [], [])", "--finish-within", 20)
+    first = run(ECHO % "select.select([ours, sys.stdin], [], [])", *AT_ONCE, "--finish-within", 20)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     first.terminate()
@@ -166,7 +169,7 @@ while True:
 def test_a_planned_restart_lets_a_relay_connect_for_the_message_that_it_holds(run, new_peer, port, forward):
     near, far = new_peer(), new_peer()
     far.listen(port)
-    first = run(ECHO % f"sys.stdin.readline(); far = sctp(); {forward}", "--finish-within", 20)
+    first = run(ECHO % f"sys.stdin.readline(); far = sctp(); {forward}", *AT_ONCE, "--finish-within", 20)
     near.send(near.connect(port), b"request")
     first.await_saying("read")
     first.terminate()
@@ -189,7 +192,7 @@ except OSError:
     say("failed")
 door.accept()
 """
-    first = run(text, "--finish-within", 10 * TIMEOUT_S)
+    first = run(text, *BY_ECHO, "--finish-within", 10 * TIMEOUT_S)
     association = peer.connect(port)
     peer.send(association, b"request")
     first.await_saying("read")

@@ -19,16 +19,18 @@ def lab():
             own.kill(name)
 
 
-@pytest.mark.parametrize(
-    "name", ["app500", pytest.param("app501", marks=pytest.mark.xfail(shows="it still hangs"))], ids=["set", "default"]
-)
-def test_a_twin_replaces_a_program_that_hangs(run, peer, port, aside, name):
+@pytest.mark.parametrize("name", ["app500", "app501"], ids=["set", "default"])
+def test_a_twin_replaces_a_program_that_hangs_only_if_it_is_told_when(run, peer, port, aside, name):
+    """One that waits for its backend looks the same."""
     first = run(ECHO % "os.write(1, b'hanging\\n'); time.sleep(100)")
     association = peer.connect(port)
     peer.send(association, b"first")
     first.await_saying("hanging")
     twin = run(ECHO % "")
     peer.send(association, b"second")
-    twin.await_turn() if name == "app500" else time.sleep(3)
-    assert "is the owner" in twin.log(), "it still hangs"
+    if name == "app501":
+        time.sleep(3)
+        assert "is the owner" not in twin.log()
+        first.crash()
+    twin.await_turn()
     assert (peer.await_messages(1), aside.await_payloads(1)) == ([b"second"], [b"first"])

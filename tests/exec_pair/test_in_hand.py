@@ -1,7 +1,7 @@
 """A message is not finished while the program still has it in hand, though it may have answered it."""
 
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import BY_CALL, BY_REST, TIMEOUT_S, eventually
 from test_closes import await_waiting, leave_backlog
 from test_commits import DIE, ECHO, answers_of_a_successor
 from test_mailbox import line
@@ -11,35 +11,31 @@ QUEUE = """
 import queue
 jobs, ledger, stalled = queue.SimpleQueue(), open("%s", "ab", 0), os.pipe()
 def store():
-    while message := jobs.get():
+    for message, read in iter(jobs.get, None):
         int(message) < 100 or os.read(stalled[0], 1)
-        ledger.write(message + b"\\n")
+        ledger.write(message + b"\\n"); done(read)
 threading.Thread(target=store).start()
 door = listening()
 time.sleep(0.3)
 ours = door.accept()[0]
 while message := ours.recv(100):
-    jobs.put(message)
+    jobs.put((message, last_read()))
     %s
     int(message) == 1999 and say("read all")
 """
 
 
-@pytest.mark.parametrize(
-    "answer, options", [("ours.send(message)", []), ("", ["--one-way"])], ids=["answers", "one way"]
-)
-def test_a_restart_sets_aside_the_whole_queue_of_a_helper(run, peer, port, aside, tmp_path, answer, options):
+@pytest.mark.parametrize("answer", ["ours.send(message)", ""], ids=["answers", "one way"])
+def test_a_restart_sets_aside_the_whole_queue_of_a_helper(run, peer, port, aside, tmp_path, answer):
     ledger = tmp_path / "ledger"
-    first, association = run(QUEUE % (ledger, answer), *options), peer.connect(port)
+    first, association = run(QUEUE % (ledger, answer), *BY_CALL, "--drain-for", 0.5), peer.connect(port)
     sent = [b"%d" % number for number in range(2000)]
     for each in sent:
         peer.send(association, each)
-        if int(each) < 40:  # The helper shows itself by an effect while the reader waits.
-            eventually(lambda: each in ledger.read_bytes().split())
     first.await_saying("read all")
     first.stop()
     answers_of_a_successor(run, peer, association)
-    assert set(sent) - set(ledger.read_bytes().split()) - set(aside.payloads()) == set()
+    assert (ledger.read_bytes().split(), aside.payloads()) == (sent[:100], sent[100:])
 
 
 def test_a_batch_that_is_answered_and_not_yet_stored_is_set_aside(run, peer, port, aside, tmp_path):
@@ -61,7 +57,7 @@ while select.select([ours], [], []):
     sent = [b"%d" % number for number in range(1000)]
     association = leave_backlog(run, peer, port, sent)
     await_waiting(aside, len(sent))
-    run(text).wait(TIMEOUT_S)
+    run(text, *BY_REST).wait(TIMEOUT_S)
     successor = run(ECHO % "say('stored', message.decode())")
     peer.send(association, b"-1")
     eventually(lambda: "-1" in successor.said("stored"))

@@ -8,7 +8,7 @@ import signal
 import hitless
 import lab as the_lab
 import pytest
-from lab import eventually
+from lab import BY_REST, eventually
 
 ADDRESS, COUNT = "192.0.2.30", 600  # more messages than a socket holds
 BACKLOG = [b"%d" % number for number in range(COUNT)]
@@ -177,7 +177,7 @@ def test_a_successor_can_be_fed_the_backlog_that_the_gateway_has_lost(lab, run, 
 
 
 def test_the_last_copies_leave_the_store_once_the_program_has_finished_them(lab, run, peer, port, aside):
-    program = run(READER % ("SOCK_STREAM", True, COUNT))
+    program = run(READER % ("SOCK_STREAM", True, COUNT), *BY_REST)
     leave_behind(lab, program, peer, port)
     start_afresh(lab)
     aside.await_payloads(COUNT)

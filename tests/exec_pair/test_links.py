@@ -142,7 +142,7 @@ def test_the_unread_messages_of_one_of_several_links_are_set_aside(lab, run, pee
 
 def test_links_that_were_dialled_at_different_addresses_of_one_peer_are_kept(lab, name, port, tmp_path):
     """The program runs at the single gateway, since only the pair has two addresses."""
-    peer = Peer(name, lab.endpoint(lab.primary()))
+    peer = Peer(name, lab.endpoint(lab.primary()), "lab")
     peer.listen(port)
 
     def start_beside(who, order):

@@ -6,7 +6,7 @@ import time
 
 import hitless
 import pytest
-from lab import MODES, TIMEOUT_S, eventually
+from lab import BY_CALL, BY_ECHO, MODES, TIMEOUT_S, eventually
 from test_reads import ECHO
 
 # It writes in parts, which are too slow to fill its association. A thread does so, or an event loop.
@@ -129,15 +129,9 @@ while True:
     assert len(got) >= 10 and got == list(range(len(got)))
 
 
-ENDLESS = pytest.mark.xfail(
-    reason="A stream without end looks like a long answer, which must not be cut unseen.",
-    shows=("NoAssociation", "peer.of(hitless.Down) == []"),
-)
-
-
-@pytest.mark.parametrize("protocol", ["m3ua", pytest.param("none", marks=ENDLESS)])
+@pytest.mark.parametrize("protocol, contract", [("m3ua", ()), ("none", BY_ECHO)], ids=["m3ua", "none"])
 def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(
-    run, peer, port, protocol
+    run, peer, port, protocol, contract
 ):
     text = """
 ours = listening().accept()[0]
@@ -151,7 +145,7 @@ while True:
     ours.send(bytes(100000))
     say("sent")
 """
-    first = run(text, "--finish-within", 4, "--replay", protocol)
+    first = run(text, "--finish-within", 4, "--replay", protocol, *contract)
     association = peer.connect(port)
     peer.send(association, b"hello")
     peer.await_messages(1)
@@ -210,7 +204,7 @@ def test_a_fast_peer_sees_no_hole_where_a_planned_restart_cuts_a_long_answer(run
 
 @pytest.mark.parametrize("loop", [False, True], ids=["thread", "loop"])
 def test_a_signaling_request_is_set_aside_if_a_planned_restart_cuts_its_answer(run, peer, port, aside, loop):
-    first = run(SLOW_ANSWER % loop, "--replay", "m3ua")
+    first = run(SLOW_ANSWER % loop, "--replay", "m3ua", *BY_CALL, "--drain-for", 0.1)
     peer.send(peer.connect(port), b"request")
     first.await_saying("sent", 10)
     first.stop()
@@ -260,19 +254,13 @@ while True:
 
 
 @pytest.mark.parametrize(
-    "payload_protocol, every_s",
-    [
-        pytest.param(18, 0.002, id="s1ap"),
-        pytest.param(0, 0.2, id="heartbeats"),
-        pytest.param(
-            0,
-            0.002,
-            id="stream",
-            marks=pytest.mark.xfail(reason="It looks like a long answer.", shows="Shutting the association down"),
-        ),
-    ],
+    "payload_protocol, every_s, contract",
+    [(18, 0.002, ()), (0, 0.2, ()), (0, 0.002, BY_ECHO)],
+    ids=["s1ap", "heartbeats", "stream"],
 )
-def test_a_planned_restart_keeps_the_association_of_a_busy_program(run, peer, port, payload_protocol, every_s):
+def test_a_planned_restart_keeps_the_association_of_a_busy_program(
+    run, peer, port, payload_protocol, every_s, contract
+):
     text = f"""
 ours = listening().accept()[0]
 ours.send(ours.recv(100))
@@ -283,7 +271,7 @@ while True:
     ours.sendmsg([b"data"], [(socket.IPPROTO_SCTP, 1, info)])  # SCTP_SNDRCV
     time.sleep({every_s})
 """
-    first = run(text, "--finish-within", 2)
+    first = run(text, "--finish-within", 2, *contract)
     association = peer.connect(port)
     peer.send(association, b"hello")
     peer.await_messages(3)

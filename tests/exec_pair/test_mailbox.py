@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from lab import PEER, TIMEOUT_S, eventually
+from lab import BY_CALL, PEER, TIMEOUT_S, eventually
 from test_commits import ECHO, answers_of_a_successor
 
 
@@ -60,7 +60,7 @@ def test_more_than_a_receive_window_can_be_imported_and_fed_back(run, peer, port
 def test_a_request_that_is_held_for_long_outlasts_the_sidecar_and_the_primary_with_its_disk(
     lab, run, peer, port, aside
 ):
-    first = run(ECHO % "say('read'); continue")
+    first = run(ECHO % "say('read'); continue", *BY_CALL)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     eventually(lambda: aside.command("export", "--waiting") == "")
@@ -70,17 +70,17 @@ def test_a_request_that_is_held_for_long_outlasts_the_sidecar_and_the_primary_wi
     shutil.rmtree(lab.folder / primary / "state")
     run(ECHO % "").await_turn()
     lab.start(primary)
-    assert aside.payloads("unanswered") == [b"request"] and not aside.file.exists()
+    assert aside.await_payloads(1, "in_doubt") == [b"request"] and not aside.file.exists()
     lab.await_protection()
 
 
 def test_what_the_pair_does_not_take_waits_in_a_file_and_is_passed_on(lab, run, peer, port, aside):
-    first = run(ECHO % "say('read'); continue")
+    first = run(ECHO % "say('read'); continue", *BY_CALL)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     with without_gateways(lab):
-        eventually(aside.on_file)
-        first.kill()
+        first.crash()
+        assert b"request".hex() in aside.on_file()
     run(ECHO % "").await_turn()
     eventually(lambda: not aside.on_file())
     assert aside.await_payloads(1) == [b"request"]
@@ -88,7 +88,7 @@ def test_what_the_pair_does_not_take_waits_in_a_file_and_is_passed_on(lab, run, 
 
 def test_a_message_is_logged_whole_if_it_cannot_be_stored(lab, run, peer, port, aside):
     aside.file.mkdir()
-    first = run(ECHO % "say('read'); continue")
+    first = run(ECHO % "say('read'); continue", *BY_CALL)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     eventually(lambda: aside.command("export", "--waiting") == "")

@@ -5,7 +5,7 @@ import struct
 import time
 
 import pytest
-from lab import eventually
+from lab import BY_REST, eventually
 from test_processes import compiled
 
 # It gives its association to `cat`, which echoes, by RUN.
@@ -143,7 +143,7 @@ time.sleep(100)
     ids=lambda wait: wait.partition("(")[0],
 )
 def test_a_program_that_waits_again_has_finished(run, peer, port, tmp_path, wait):
-    program = run(compiled(tmp_path, WAITER, f"-DWAIT={wait}"), "--finish-within", 1000)
+    program = run(compiled(tmp_path, WAITER, f"-DWAIT={wait}"), *BY_REST, "--finish-within", 1000)
     peer.send(peer.connect(port), b"hello")
     peer.await_messages(1)
     program.stop()

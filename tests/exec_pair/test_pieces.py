@@ -96,7 +96,7 @@ def test_a_begun_message_that_a_write_has_followed_is_kept_whole(run, peer, port
     peer.send(peer.connect(port), b"head and body", payload_protocol=protocol)
     peer.await_messages(1)
     getattr(first, how)()
-    second = run(HEADER_FIRST % "ours.send(b'second')")
+    second = run(HEADER_FIRST % "ours.send(b'second')", "--on-succession", "keep")
     assert aside.await_payloads(1) == [b"head and body"]
     aside.command("feed", "--all")
     assert second.await_saying("read") == ["head and body"]

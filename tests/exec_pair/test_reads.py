@@ -10,7 +10,7 @@ from pathlib import Path
 
 import hitless
 import pytest
-from lab import MODES, TIMEOUT_S, Program, eventually
+from lab import BY_ECHO, MODES, TIMEOUT_S, Program, eventually
 
 ASP_UP, ASP_UP_ACK = bytes([1, 0, 3, 1, 0, 0, 0, 8]), bytes([1, 0, 3, 4, 0, 0, 0, 8])
 ECHO = """
@@ -247,9 +247,9 @@ time.sleep(100)
     assert second.await_saying("early") == ["False"] or "has no socket" in second.log()
 
 
-def answers_after(run, peer, port, work, end):
+def answers_after(run, peer, port, work, end, *options):
     """A program has read a request, and is at that work when it is ended so."""
-    first = run(ECHO.replace('say("read", message.hex())', 'say_unfenced("read")') % work)
+    first = run(ECHO.replace('say("read", message.hex())', 'say_unfenced("read")') % work, *options)
     association = peer.connect(port)
     peer.send(association, b"request")
     first.await_saying("read")
@@ -264,9 +264,9 @@ def test_what_a_program_had_just_read_when_it_was_killed_is_not_lost(run, peer, 
 
 
 def test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by(run, peer, port, aside):
-    assert answers_after(run, peer, port, "select.select([ours], [], [], 100)", Program.stop) == []
-    aside.command("feed", "--all")
-    assert peer.await_messages(2) == [b"the end", b"request"]
+    work = "select.select([ours], [], [], 100)"
+    assert answers_after(run, peer, port, work, Program.stop, *BY_ECHO, "--drain-for", 0.1) == [b"request"]
+    assert aside.payloads() == []
 
 
 def diameter(flags, number):

@@ -85,7 +85,7 @@ def test_a_route_that_has_outlasted_its_asps_session_outlasts_a_restart(start, p
     source.reach(target)
 
 
-def test_an_stp_has_only_what_it_could_not_route_set_aside(start, peer, port, aside):
+def test_an_stp_without_a_contract_has_only_what_it_could_not_route_in_doubt(start, peer, port, aside):
     program, source, target = start(), Asp(peer, port).register(1).activate(), Asp(peer, port).register(11).activate()
     for number in range(1000):
         source.send(DATA, source.context + part(0x0210, 1, 99 if number % 100 == 50 else 11, 5 << 24, number))
@@ -93,7 +93,8 @@ def test_an_stp_has_only_what_it_could_not_route_set_aside(start, peer, port, as
     program.stop()
     start()
     source.reach(target)
-    assert sorted(int.from_bytes(each[-4:], "big") for each in aside.await_payloads(10)) == list(range(50, 1000, 100))
+    assert " reads_in_doubt=10." in program.log() and aside.payloads() == []
+    assert set(range(50, 1000, 100)) <= {int.from_bytes(each[-4:], "big") for each in aside.retained()}
 
 
 def test_contexts_that_a_second_session_has_activated_one_by_one_outlast_a_restart(start, peer, port):

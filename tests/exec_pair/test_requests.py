@@ -4,7 +4,7 @@ import signal
 
 import hitless
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import BY_REST, TIMEOUT_S, eventually
 from test_closes import leave_backlog
 from test_commits import DIE
 from test_diameter import ANSWER, REQUEST
@@ -32,7 +32,8 @@ ledger = open("{ledger}", "ab", 0)
 def enter(request): ledger.write(request[-1:])
 def answer(request): ours.send(request[:4] + bytes([{ANSWER}]) + request[5:])
 """
-    return lambda text: run(prelude + text, "--replay", "diameter", "--finish-within", 0.2, "--stop-within", 20)
+    options = "--replay", "diameter", "--finish-within", 0.2, "--stop-within", 20
+    return lambda text, *more: run(prelude + text, *options, *more)
 
 
 def await_successor(start, peer, association):
@@ -42,7 +43,7 @@ def await_successor(start, peer, association):
 
 
 def test_a_request_that_is_answered_and_not_yet_recorded_is_set_aside(start, peer, port, aside):
-    first, association = start(SERVER % "answer(request); time.sleep(100)"), peer.connect(port)
+    first, association = start(SERVER % "answer(request); time.sleep(100)", *BY_REST), peer.connect(port)
     peer.send(association, FIRST)
     peer.await_messages(1)
     first.crash()
@@ -87,16 +88,14 @@ def test_a_request_that_is_recorded_at_the_stop_is_not_recorded_again(start, pee
 
 
 def test_a_deposed_twin_does_not_record_a_request_that_its_successor_has_had(start, peer, port, ledger):
-    text = "say('read'); select.select([ours], [], []); input(); enter(request); os._exit(0)"
+    text = "say('read'); select.select([ours], [], []); enter(request); os._exit(0)"
     first, association = start(SERVER % text), peer.connect(port)
     peer.send(association, FIRST)
     first.await_saying("read")
     first.send_signal(signal.SIGSTOP)
     await_successor(start, peer, association)
     first.send_signal(signal.SIGCONT)
-    eventually(lambda: "loses its associations" in first.log())
-    first.tell()
-    first.wait(TIMEOUT_S)
+    assert first.wait(TIMEOUT_S) == 125
     assert list(ledger.read_bytes()) == [1, 99]
 
 

@@ -2,6 +2,7 @@
 
 import hitless
 import pytest
+from lab import BY_ECHO
 from test_out_of_reach import wrapped
 from test_under_load import strike
 
@@ -41,7 +42,7 @@ def test_each_message_is_answered_once_through_a_takeover_and_a_restart(run, pee
     source, command = RUNTIMES[runtime]
     (tmp_path / "echo").write_text(source)
     echo = wrapped(tmp_path, f"exec {command} {tmp_path}/echo $1")
-    program, association = run(echo, "--finish-within", 10), peer.connect(port)
+    program, association = run(echo, *BY_ECHO, "--finish-within", 10), peer.connect(port)
     sent = []
     for fault in "takeover", "stop":
         for _ in range(200):
@@ -52,9 +53,6 @@ def test_each_message_is_answered_once_through_a_takeover_and_a_restart(run, pee
     assert peer.await_last(sent[-1]) == sent
     peer.send(association, b"the end", stream=1)
     assert peer.await_last(b"the end")[:-1] == sent
-    # A timer of Erlang's own looks like one that holds a message. That keeps one batch, of at most 96 here.
-    listed = sorted(map(int, aside.payloads()))
-    assert not listed or runtime == "erlang"
-    assert not listed or listed == list(range(listed[0], listed[0] + len(listed))) and len(listed) <= 96
+    assert aside.payloads() == []
     assert {each.stream for each in peer.of(hitless.Message)} == {1}
     assert "waits for the pair" not in program.log() and not peer.of(hitless.Down)

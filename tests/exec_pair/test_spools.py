@@ -4,7 +4,7 @@ import json
 
 import lab as the_lab
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import BY_CALL, TIMEOUT_S, eventually
 
 ADDRESS = "192.0.2.31"
 READER = """
@@ -34,7 +34,7 @@ def spools(lab):
     return json.loads(lab.command("t", "spool", "list", "--json") or "null")
 
 
-@pytest.mark.parametrize("mode", [(), ("--one-way",)], ids=["default", "one-way"])
+@pytest.mark.parametrize("mode", [(*BY_CALL, "--drain-for", 0.1), ("--one-way",)], ids=["call", "one-way"])
 def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, port, aside, name, mode):
     first, association = run(READER, *mode), peer.connect(port)
     peer.send(association, b"finished")
@@ -49,7 +49,7 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
 
     second = run(READER)
     assert aside.await_payloads(len(messages), "state_lost") == messages
-    left = [*([] if mode else [f"{name}/aside"]), f"{name}/retained/aside"]  # The first has the unanswered message.
+    left = [f"{name}/aside"] * ("call" in mode) + [f"{name}/retained/aside"]  # The first has the unfinished message.
 
     def ours():
         return [each["application"] for each in spools(lab) if each["application"].split("/")[0] == name]
@@ -60,8 +60,18 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
     assert [each.encode() for each in second.await_saying("read", len(messages))] == messages
 
 
+def test_an_open_read_outlasts_its_sidecar_and_the_state(lab, run, peer, port, aside):
+    first = run(READER, *BY_CALL)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    first.kill()
+    restart(lab)
+    run(READER).await_turn()
+    assert aside.await_payloads(1, "state_lost") == [b"request"]
+
+
 def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, peer, port, aside, name):
-    first = run(READER)
+    first = run(READER, *BY_CALL, "--drain-for", 0.1)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     first.stop()

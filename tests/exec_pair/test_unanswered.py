@@ -1,9 +1,9 @@
-"""A message that a program holds in its memory when it ends is set aside, wherever it holds it."""
+"""A message that a program holds in its memory when it ends is not lost, wherever it holds it."""
 
 import time
 
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import BY_CALL, BY_ECHO, BY_REST, TIMEOUT_S, eventually
 from test_commits import ECHO, answers_of_a_successor
 
 WORKERS = """
@@ -56,8 +56,7 @@ PROGRAMS = {
 
 
 @pytest.mark.parametrize("program", PROGRAMS)
-def test_each_message_is_answered_once_or_set_aside(run, peer, port, aside, program):
-    """The load is enough that the early messages must leave the receive window."""
+def test_each_message_is_answered_once_or_in_doubt(run, peer, port, aside, program):
     first, association = run(PROGRAMS[program]), peer.connect(port)
     sent = [(b"%d" % number).ljust(200) for number in range(300)]
     for each in sent:
@@ -66,9 +65,7 @@ def test_each_message_is_answered_once_or_set_aside(run, peer, port, aside, prog
     first.crash()
     answers = [each for each in answers_of_a_successor(run, peer, association) if each != b"-1"]
     assert len(answers) == len(set(answers))
-    listed = aside.payloads()
-    print(len(sent) - len(answers), "unanswered,", len(listed), "set aside")
-    assert set(sent) - set(answers) <= set(listed)
+    assert set(sent) - set(answers) <= set(aside.payloads() + aside.retained())
 
 
 def test_a_server_has_nothing_set_aside_of_a_peer_that_it_owes_nothing(run, peer, port, aside):
@@ -77,21 +74,21 @@ door = listening(kind=socket.SOCK_SEQPACKET)
 while True:
     message, sender = door.recvfrom(100)
     select.select([door], [], [], 0.002)
-    message == b"held" or door.sendto(message, sender)
+    message == b"held" or (door.sendto(message, sender), done(last_read()))
 """
-    first, owed, served = run(text), peer.connect(port), peer.connect(port)
+    first, owed, served = run(text, *BY_CALL, "--drain-for", 0.1), peer.connect(port), peer.connect(port)
     peer.send(owed, b"held")
     for number in range(40):
         peer.send(served, b"%d" % number)
         peer.await_messages(number + 1)
     first.stop()
-    run(text).await_turn()
+    run(text, *BY_CALL).await_turn()
     peer.send(served, b"the end")
     peer.await_last(b"the end")
     assert aside.payloads() == [b"held"]
 
 
-def test_few_are_set_aside_of_threads_that_always_sleep_over_a_message(run, peer, port, aside):
+def test_none_is_set_aside_of_threads_that_always_sleep_over_a_message(run, peer, port, aside):
     text = """
 def serve(ours):
     while message := ours.recv(100):
@@ -100,30 +97,28 @@ def serve(ours):
 door = listening()
 while True: threading.Thread(target=serve, args=[door.accept()[0]]).start()
 """
-    first, links = run(text % 0.02), [peer.connect(port) for _ in range(3)]
+    first, links = run(text % 0.02, *BY_ECHO), [peer.connect(port) for _ in range(3)]
     sent = [b"%d" % number for number in range(900)]
     for number, each in enumerate(sent):
         peer.send(links[number % 3], each)
     peer.await_messages(150)
     first.crash()
-    run(text % 0)
-    eventually(lambda: set(peer.got() + aside.payloads()) == set(sent))
-    print(len(aside.payloads()), "set aside")
-    assert len(aside.payloads()) < 50
+    run(text % 0, *BY_ECHO)
+    assert (sorted(peer.await_messages(len(sent))), aside.payloads()) == (sorted(sent), [])
 
 
 @pytest.mark.parametrize("target", ["ours", "links[links.index(ours) - 1]"], ids=["server", "relay"])
-def test_threads_that_never_rest_have_little_set_aside_but_what_they_passed_over(run, peer, port, aside, target):
+def test_threads_that_never_rest_have_nothing_set_aside_but_what_they_passed_over(run, peer, port, aside, target):
     text = f"""
 def serve(ours):
     while message := ours.recv(100):
-        int(message) % 100 == 99 or {target}.send(message)
+        int(message) % 100 == 99 or ({target}.send(message), done(last_read()))
 door = listening()
 links = [door.accept()[0] for _ in range(3)]
 for each in links: threading.Thread(target=serve, args=[each]).start()
 time.sleep(100)
 """
-    first, links = run(SPINNER + text), [peer.connect(port) for _ in range(3)]
+    first, links = run(SPINNER + text, *BY_CALL, "--drain-for", 0.1), [peer.connect(port) for _ in range(3)]
     sent = [b"%d" % number for number in range(1250)]
     for number, each in enumerate(sent):
         peer.send(links[number % 3], each)
@@ -132,16 +127,15 @@ time.sleep(100)
     passed_over = sent[99::100]
     peer.await_messages(len(sent) - len(passed_over))
     first.stop()
-    successor = run(text)
+    run(text, *BY_CALL)
     for each in links:
         peer.send(each, b"-2")
     eventually(lambda: peer.got().count(b"-2") == 3 and set(passed_over) <= set(aside.payloads()))
-    assert len(aside.payloads()) <= 2 * len(passed_over)
-    assert f": {len(passed_over)} of its predecessor's reads" in successor.log()
+    assert sorted(aside.payloads()) == sorted(passed_over)
 
 
 def test_what_was_put_by_for_long_and_then_answered_is_not_set_aside(run, peer, port, aside):
-    first, association = run(TIMERS % "1.3"), peer.connect(port)
+    first, association = run(TIMERS % "1.3", *BY_ECHO), peer.connect(port)
     peer.send(association, b"0")
     peer.await_messages(1)
     first.stop()
@@ -160,7 +154,7 @@ os._exit(0)
     for each in b"first", b"second":
         peer.client.await_acceptance(peer.send(association, each))
     idle.stop()
-    run(text).wait(TIMEOUT_S)
+    run(text, *BY_REST).wait(TIMEOUT_S)
     assert answers_of_a_successor(run, peer, association) == [b"one", b"two"]
     assert b"second" in aside.payloads()
 
@@ -174,15 +168,14 @@ def test_a_one_way_program_has_nothing_set_aside_once_it_rests(run, peer, port, 
     assert aside.payloads() == []
 
 
-def test_a_program_that_only_listens_is_served_beyond_what_can_be_kept_and_that_is_said(run, peer, port, aside):
+def test_a_program_that_only_listens_has_each_read_kept_and_is_told_of_the_contracts(run, peer, port, aside):
     program = run(ECHO.replace("2000", "20000") % "message[0] and say('read all'); continue")
     association = peer.connect(port)
     for _ in range(1100):
         peer.send(association, bytes(20000))
     peer.send(association, b"the end")
     program.await_saying("read all")
-    eventually(lambda: "more messages unanswered than can be kept" in program.log())
+    eventually(lambda: "See --finished-by" in program.log())
     program.crash()
-    successor = run(ECHO % "")
-    eventually(lambda: "Any that it held are only retained" in successor.log())
+    run(ECHO % "").await_turn()
     assert len(aside.retained()) == 1101

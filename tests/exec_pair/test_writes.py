@@ -212,13 +212,12 @@ while True:
     peer.await_last(b"unread")
     before = peer.got()
     first.send_signal(signal.SIGCONT)
-    eventually(lambda: "twin has taken over" in first.log())
-    first.tell()
-    first.await_saying("answered")
+    assert first.wait(TIMEOUT_S) == 125
+    third = run(text)
     second.stop()
     peer.send(association, b"later")
     assert peer.await_last(b"later") == [*before, b"later"]
-    assert len(first.said("read")) == 2
+    assert (len(first.said("read")), len(third.await_saying("read"))) == (1, 1)
 
 
 def test_a_successors_connect_is_not_given_what_its_predecessor_has_closed(run, peer, port, lab):
@@ -359,15 +358,15 @@ time.sleep(100)
     assert other.await_messages(1) == [b"rid of it"]
 
 
-def test_a_send_that_waits_for_the_pair_is_answered_when_its_sidecar_is_deposed(run, peer, port):
+def test_a_send_that_waits_for_the_pair_does_not_succeed_when_its_sidecar_is_deposed(run, peer, port):
     text = """
 ours = listening().accept()[0]
 say("accepted")
 sys.stdin.readline()
 try:
-    ours.send(b"of the deposed")
+    ours.send(b"of the deposed"); say_unfenced("sent")
 except ConnectionResetError:
-    say_unfenced("refused")
+    pass
 time.sleep(100)
 """
     first = run(text, "--fence-every-send")
@@ -377,7 +376,7 @@ time.sleep(100)
     first.tell()
     run("ours = listening().accept()[0]\nwhile True: ours.send(ours.recv(100))").await_turn()
     first.send_signal(signal.SIGCONT)
-    first.await_saying("refused")
+    assert first.wait(TIMEOUT_S) == 125 and not first.said("sent")
     peer.send(association, b"the end")
     assert peer.await_last(b"the end") == [b"the end"]
 

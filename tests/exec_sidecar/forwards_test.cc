@@ -5,33 +5,10 @@
 namespace hitless::exec {
 namespace {
 
-constexpr Forwards::Link kClient = 9;
+constexpr Forwards::Id kRead = 9;
 
 Bytes WithIdentifiers(uint8_t hop_by_hop, uint8_t end_to_end) {
   return {1, 0, 0, 20, 0, 0, 1, 15, 0, 0, 0, 3, 0, 0, 0, hop_by_hop, 0, 0, 0, end_to_end};
-}
-
-TEST(ForwardsTest, OnlyTheAnswerToAPredecessorsCopyOfARepeatedRequestIsSuperseded) {
-  Forwards forwards;
-  forwards.OnRequestRepeated(WithIdentifiers(1, 7));
-  forwards.OnRequestRead(kClient, WithIdentifiers(1, 7));
-  forwards.OnRequestWritten(/*link=*/1, WithIdentifiers(20, 7));
-  forwards.OnRequestWritten(/*link=*/2, WithIdentifiers(21, 7));  // one of its own, alike by chance
-  forwards.OnEffect();
-  EXPECT_TRUE(forwards.IsSuperseded(1, WithIdentifiers(10, 7)));
-  EXPECT_FALSE(forwards.IsSuperseded(1, WithIdentifiers(20, 7)));
-  EXPECT_FALSE(forwards.IsSuperseded(2, WithIdentifiers(21, 7)));
-  EXPECT_FALSE(forwards.IsSuperseded(1, WithIdentifiers(11, 8)));
-}
-
-TEST(ForwardsTest, AnAnswerThatARestartHasHandedOverIsNotSuperseded) {
-  Forwards forwards;
-  const Bytes request = WithIdentifiers(20, 7);
-  forwards.Inherit(/*link=*/1, {{IdentityOfRequest(request), 10}});
-  forwards.OnRequestRepeated(request);
-  forwards.OnRequestRead(kClient, request);
-  EXPECT_FALSE(forwards.OnRequestWritten(1, request));
-  EXPECT_FALSE(forwards.IsSuperseded(1, WithIdentifiers(10, 7)));
 }
 
 Bytes FromHost(uint8_t host, Bytes request) {
@@ -40,34 +17,76 @@ Bytes FromHost(uint8_t host, Bytes request) {
   return request;
 }
 
-TEST(ForwardsTest, TwoHostsRequestsWithOneEndToEndIdentifierAreBothHandedOver) {
-  Forwards first, second;
-  for (Forwards* const relay : {&first, &second}) {
-    relay->OnRequestRead(kClient, FromHost('a', WithIdentifiers(1, 7)));
-    relay->OnRequestRead(kClient, FromHost('b', WithIdentifiers(2, 7)));
-    relay->OnRequestRead(kClient, FromHost('c', WithIdentifiers(3, 7)));
-    relay->OnAnswerWritten(kClient, WithIdentifiers(3, 7));
-    EXPECT_EQ(relay->OnRequestWritten(1, FromHost('b', WithIdentifiers(20, 7))), relay == &first);
-    EXPECT_EQ(relay->OnRequestWritten(1, FromHost('a', WithIdentifiers(21, 7))), relay == &first);
-    EXPECT_FALSE(relay->HasRead(FromHost('c', WithIdentifiers(3, 7))));
-    second.Inherit(1, first.ForSuccessor()[1]);
+bool AnyLink(Forwards::Link) { return true; }
+
+// A predecessor has forwarded the request on the link 1, under the identifier 10. The successor has read it again.
+class ForwardsTest : public testing::Test {
+ protected:
+  ForwardsTest() {
+    forwards.Inherit(kRead, {1, 10, IdentityOfRequest(forward)});
+    forwards.OnRequestRead(kRead, WithIdentifiers(1, 7));
   }
+
+  Forwards forwards;
+  const Bytes forward = WithIdentifiers(20, 7), answer = WithIdentifiers(10, 7);
+};
+
+TEST_F(ForwardsTest, TheFirstAnswerWaitsForTheSecondForwardAndIsGivenItsIdentifier) {
+  EXPECT_TRUE(forwards.IsEarly(1, answer));
+  EXPECT_EQ(forwards.OnRequestWritten(1, forward, AnyLink).sent_on, 1U);
+  EXPECT_FALSE(forwards.IsEarly(1, answer));
+  EXPECT_EQ(forwards.Readdress(1, answer), std::pair(kRead, Forwards::Hop{1, 20}));
+  EXPECT_FALSE(forwards.Readdress(1, WithIdentifiers(10, 8)));
+  EXPECT_EQ(forwards.ReadAnsweredBy(1, WithIdentifiers(20, 7)), kRead);
+  EXPECT_TRUE(forwards.OnLinkEnded(1).empty());
 }
 
-TEST(ForwardsTest, AProxyMayChangeTheOriginHost) {
-  Forwards forwards;
-  forwards.OnRequestRead(kClient, FromHost('a', WithIdentifiers(1, 7)));
-  forwards.OnRequestWritten(1, FromHost('p', WithIdentifiers(20, 7)));
-  EXPECT_EQ(forwards.size(), 1U);
+TEST_F(ForwardsTest, ASuccessorThatChoosesAnotherServerRepeatsNothing) {
+  EXPECT_EQ(forwards.OnRequestWritten(2, forward, AnyLink).sent_on, 1U);
+  EXPECT_EQ(forwards.Readdress(1, answer), std::pair(kRead, Forwards::Hop{2, 20}));
 }
 
-// Fails with: a second server
-TEST(ForwardsTest, KnownBugASuccessorThatChoosesAnotherServerRepeatsNothing) {
+TEST_F(ForwardsTest, TheSecondForwardIsSentAfterAllIfTheFirstServersLinkEnds) {
+  forwards.OnRequestWritten(2, forward, AnyLink);
+  EXPECT_EQ(forwards.OnLinkEnded(1), (std::vector{std::pair(kRead, Forwards::Link{2})}));
+}
+
+TEST_F(ForwardsTest, TheSecondForwardIsSentAtOnceIfNoAnswerToTheFirstCanCome) {
+  EXPECT_EQ(forwards.OnRequestWritten(2, forward, [](Forwards::Link) { return false; }).sent_on, 0U);
+}
+
+TEST_F(ForwardsTest, AForwardThatFitsTwoRequestsIsNotKeptFromTheWire) {
+  forwards.OnRequestRead(kRead + 1, WithIdentifiers(2, 7));
+  EXPECT_EQ(forwards.OnRequestWritten(1, forward, AnyLink).sent_on, 0U);
+}
+
+TEST_F(ForwardsTest, NoAnswerWaitsForARequestThatTheProgramHasFinishedByItself) {
+  forwards.Forget(kRead);
+  EXPECT_FALSE(forwards.IsEarly(1, answer));
+  EXPECT_FALSE(forwards.HasRead(forward));
+}
+
+TEST(ForwardIdentityTest, TwoHostsRequestsWithOneEndToEndIdentifierAreBothHandedOver) {
   Forwards forwards;
-  const Bytes request = WithIdentifiers(20, 7);
-  forwards.Inherit(/*link=*/1, {{IdentityOfRequest(request), 10}});
-  forwards.OnRequestRead(kClient, request);
-  EXPECT_FALSE(forwards.OnRequestWritten(/*link=*/2, request)) << "a second server";
+  for (const uint8_t host : {'a', 'b'}) {
+    forwards.Inherit(host, {host, 10, IdentityOfRequest(FromHost(host, WithIdentifiers(10, 7)))});
+    forwards.OnRequestRead(host, FromHost(host, WithIdentifiers(host, 7)));
+  }
+  for (const uint8_t host : {'b', 'a'})
+    EXPECT_EQ(forwards.OnRequestWritten(1, FromHost(host, WithIdentifiers(host, 7)), AnyLink).sent_on, host);
+}
+
+TEST(ForwardIdentityTest, AProxyMayChangeTheOriginHost) {
+  Forwards forwards;
+  forwards.OnRequestRead(kRead, FromHost('a', WithIdentifiers(1, 7)));
+  EXPECT_EQ(forwards.OnRequestWritten(1, FromHost('p', WithIdentifiers(20, 7)), AnyLink).read, kRead);
+}
+
+TEST(ForwardIdentityTest, AForwardThatVersion2HasHandedOverIsKeptFromTheWire) {
+  Forwards forwards;
+  forwards.Inherit(/*read=*/0, {1, 10, IdentityOfRequest(WithIdentifiers(10, 7))});
+  forwards.OnRequestRead(kRead, WithIdentifiers(1, 7));
+  EXPECT_EQ(forwards.OnRequestWritten(1, WithIdentifiers(20, 7), AnyLink).sent_on, 1U);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ TEST_F(DrainingTest, AProgramAtRestIsHandedOverAfterAShortSilence) {
 }
 
 TEST_F(DrainingTest, AProgramThatHasWrittenLessThanItHasReadIsGivenAllItsTime) {
-  facts.has_unanswered = true;
+  facts.has_unfinished = true;
   EXPECT_EQ(RunFor(499ms), Stage::kBacklog);
   EXPECT_EQ(RunFor(250ms), Stage::kWithheld);
   EXPECT_EQ(RunFor(280ms), Stage::kLastCall);
@@ -51,6 +51,14 @@ TEST_F(DrainingTest, AnAnswerThatATimerPacesIsWaitedFor) {
     EXPECT_LT(RunFor(240ms), Stage::kFinished);
   }
   EXPECT_EQ(RunFor(20ms), Stage::kFinished);
+}
+
+TEST_F(DrainingTest, AProgramWithAContractHasFinishedOnceNoReadIsOpenThoughItNeverRests) {
+  facts = {.has_contract = true, .has_unfinished = true};
+  program.activity = Activity::kRunning;
+  EXPECT_EQ(RunFor(100ms), Stage::kBacklog);
+  facts.has_unfinished = false;
+  EXPECT_EQ(RunFor(1ms), Stage::kFinished);
 }
 
 TEST_F(DrainingTest, AStallOfTheSidecarIsNeitherSilenceNorTime) {
@@ -74,7 +82,7 @@ TEST_F(DrainingTest, ASenderThatWaitsHasTheBacklogWithheldUnlessARelayNeedsItsAn
 }
 
 TEST_F(DrainingTest, HeartbeatsAreNoStreamThoughTheSidecarIsStarved) {
-  facts.has_unanswered = true;
+  facts.has_unfinished = true;
   RunFor(500ms);
   EXPECT_TRUE(draining.IsStream(now + 300ms, 100));
   EXPECT_FALSE(draining.IsStream(now + 300ms, 3));

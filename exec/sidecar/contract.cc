@@ -1,0 +1,98 @@
+#include "sidecar/contract.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include "base/codec.h"
+
+namespace hitless::exec {
+namespace {
+
+enum class Profile : char { kNone, kDiameter, kM3ua, kSip, kRange, kCall };
+
+struct ProfileKey {
+  Profile profile = Profile::kNone;
+  std::string bytes;
+};
+
+std::string TextOfKey(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
+
+// The profile and the link have a fixed size, so keys that differ in any part differ as a whole.
+ProfileKey KeyOn(Profile profile, uint64_t link, std::string_view rest) {
+  std::string bytes(sizeof profile + sizeof link, '\0');
+  EncodeAt(reinterpret_cast<uint8_t*>(bytes.data()), profile, link);
+  return {profile, bytes.append(rest)};
+}
+
+// RFC 3261, 8.2.6.2: a response has the Call-ID and the CSeq of its request. Only a final one ends the transaction, and
+// an ACK has none (17.1.1.3).
+ProfileKey SipKeyOf(client::Association link, ByteView message, bool is_read) {
+  constexpr absl::string_view kVersion = "SIP/2.0";
+  const absl::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
+  const absl::string_view start = text.substr(0, text.find("\r\n"));
+  const bool is_request = absl::EndsWith(start, kVersion) && !absl::StartsWith(start, "ACK ");
+  const bool is_final = absl::StartsWith(start, "SIP/2.0 ") && !absl::StartsWith(start, "SIP/2.0 1");
+  if (!(is_read ? is_request : is_final)) return {};
+  std::string call, sequence;
+  for (const absl::string_view line : absl::StrSplit(text.substr(0, text.find("\r\n\r\n")), "\r\n")) {
+    const std::pair<absl::string_view, absl::string_view> field = absl::StrSplit(line, absl::MaxSplits(':', 1));
+    const std::string name = absl::AsciiStrToLower(absl::StripTrailingAsciiWhitespace(field.first));
+    if (name == "call-id" || name == "i") call = std::string(absl::StripAsciiWhitespace(field.second));
+    if (name == "cseq") sequence = std::string(field.second);
+  }
+  absl::RemoveExtraAsciiWhitespace(&sequence);
+  return call.empty() || sequence.empty() ? ProfileKey{} : KeyOn(Profile::kSip, link, call + '\n' + sequence);
+}
+
+ProfileKey ProfileKeyOf(const Contract& contract, Protocol protocol, client::Association link, ByteView message,
+                        bool is_read) {
+  if (const Errand errand = ErrandOf(protocol, message); errand != Errand::kOpaque) {
+    const bool has_one = errand == (is_read ? Errand::kRequest : Errand::kAnswer);
+    return has_one ? KeyOn(Profile::kDiameter, link, std::to_string(HopByHopOf(message))) : ProfileKey{};
+  }
+  if (!IsOpaqueTraffic(protocol, message)) return {};
+  if (const std::optional<Contract::Range> range = contract.answer_key) {
+    if (message.size() <= range->offset) return {};
+    const ByteView rest = message.subspan(range->offset);
+    return KeyOn(Profile::kRange, link, TextOfKey(rest.first(std::min(rest.size(), range->length))));
+  }
+  // A relay passes it on by any link.
+  if (const ByteView data = protocol == Protocol::kM3ua ? ProtocolDataOf(message) : ByteView(); !data.empty()) {
+    return KeyOn(Profile::kM3ua, 0, TextOfKey(data));
+  }
+  return SipKeyOf(link, message, is_read);
+}
+
+// It concerns only the link, as an opening exchange or a watchdog does. A successor is replayed what still counts.
+bool IsUpkeep(Protocol protocol, ByteView message) {
+  constexpr uint32_t kCapabilitiesExchange = 257, kDeviceWatchdog = 280, kDisconnectPeer = 282;
+  if (ErrandOf(protocol, message) == Errand::kOpaque) return !IsOpaqueTraffic(protocol, message);
+  const uint32_t command = NumberAt(message, 5, 3);
+  return command == kCapabilitiesExchange || command == kDeviceWatchdog || command == kDisconnectPeer;
+}
+
+}  // namespace
+
+Contract::Terms Contract::TermsOfRead(Protocol protocol, client::Association link, ByteView message,
+                                      uint64_t serial) const {
+  if (finished_by == FinishedBy::kRest) return {.at_rest = AtRest::kFinished};
+  const bool is_upkeep = IsUpkeep(protocol, message);
+  if (finished_by == FinishedBy::kCall)
+    return is_upkeep ? Terms::Exempt() : Terms{KeyOfCall(serial), AtRest::kStaysOpen};
+  auto [profile, key] = ProfileKeyOf(*this, protocol, link, message, /*is_read=*/true);
+  if (is_upkeep) return key.empty() && is_declared() ? Terms::Exempt() : Terms{std::move(key), AtRest::kFinished};
+  // Only a relay passes M3UA's data on, and nothing says that this program is one.
+  if (profile == Profile::kNone || (profile == Profile::kM3ua && !is_declared())) return {std::move(key)};
+  // RFC 6733, 5.5.4 lets any Diameter request be repeated, with the T flag.
+  return {std::move(key), AtRest::kStaysOpen, is_declared() || profile == Profile::kDiameter};
+}
+
+std::string Contract::KeyOfWrite(Protocol protocol, client::Association link, ByteView message) const {
+  if (finished_by == FinishedBy::kRest || finished_by == FinishedBy::kCall) return {};
+  return ProfileKeyOf(*this, protocol, link, message, /*is_read=*/false).bytes;
+}
+
+std::string Contract::KeyOfCall(uint64_t serial) { return KeyOn(Profile::kCall, serial, {}).bytes; }
+
+}  // namespace hitless::exec

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "hitless/types.h"
+#include "replay/protocol.h"
+
+namespace hitless::exec {
+
+// What the operator has declared to be the program's word that it has finished a message: its *receipt*.
+//
+// A read and a write may each have a *key*. A write is the receipt of the oldest open read whose key is the same.
+struct Contract {
+  enum class FinishedBy {
+    kProtocol,  // Nothing is declared, so only a protocol's own answer is a receipt.
+    kRest,      // The program holds no message when all its threads wait.
+    kAnswer,    // An answer is the last thing done for its request. Other SCTP messages for it may be repeated.
+    kCall,      // The program calls hitless_done.
+  };
+  struct Range {
+    size_t offset = 0;
+    size_t length = 0;
+  };
+  // What a commit at rest makes of a read that has had no other receipt.
+  enum class AtRest : uint8_t {
+    kStaysOpen,
+    kFinished,
+    kInDoubt,  // No receipt will come, so only its copy is kept.
+  };
+  struct Terms {
+    std::string key;  // empty if there is none
+    AtRest at_rest = AtRest::kInDoubt;
+    bool may_repeat = false;  // A successor may be given it again, unless an effect follows the read.
+    bool is_exempt = false;   // Its loss with the program does no harm, so it needs no receipt.
+
+    static Terms Exempt() { return {.at_rest = AtRest::kFinished, .is_exempt = true}; }
+  };
+
+  bool is_declared() const { return finished_by != FinishedBy::kProtocol; }
+  // `serial` is the number by which the program knows the read.
+  Terms TermsOfRead(Protocol protocol, client::Association link, ByteView message, uint64_t serial) const;
+  std::string KeyOfWrite(Protocol protocol, client::Association link, ByteView message) const;
+  static std::string KeyOfCall(uint64_t serial);
+
+  FinishedBy finished_by = FinishedBy::kProtocol;
+  std::optional<Range> answer_key;  // the bytes that an answer shares with its request, on one association
+};
+
+}  // namespace hitless::exec

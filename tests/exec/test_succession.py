@@ -76,11 +76,12 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     assert texts(accepted[1], 3) == texts(accepted[2], 3) == ["one", "two", "three"]
     assert texts(accepted[3], 1) == ["while nobody was there"]
     assert [peer.readiness(select.POLLIN) for peer in peers] == [[]] * 3
+    assert accepted[3].readiness(select.POLLIN, 0.2) == []  # so that it rests
 
     second.terminate()
     before, after = first.counters(), second.counters()
     assert (before["messages_read"], before["writes_lost"], after["messages_read"]) == (2, 0, 8)
-    assert before["unread_handed_over"] <= 7 and before["messages_set_aside"] + after["messages_set_aside"] <= 2
+    assert before["unread_handed_over"] <= 7 and (before["messages_set_aside"], after["messages_set_aside"]) == (2, 0)
     assert after["reads_in_doubt"] == (0 if mode else after["messages_read"])
     assert (after["associations_inherited"], after["sudden_successions"]) == (3, 0)
 

@@ -7,3 +7,9 @@
 | `node/table_test.cc`, three cases with `b_is_old` | No table is begun beside 1.0.0, and a table keeps 1.0.0 out. | Deleted. 1.0.0 is kept out with or without a table. |
 | `hitless-drill --upgrade-from` | A whole upgrade under load, and then a whole way back. | Half an upgrade in which the new build leads, the way back, and a whole upgrade. Each build still follows the other and leads it. The way back after a whole upgrade is no longer promised, and `Upgrade.KeepsTheEarlierVersionOutOnceItIsComplete` demands the refusal. |
 | The nine `sim.known_bug_*` tests that pin a seed | The seed shows its bug. | The same seed shows the same bug, with `--mid-upgrade`. The fact that raises the level would otherwise redraw it. |
+| `mailbox/spool_release_test.cc`, `LibraryOfVersion1`, and `workers_test.cc`, `OneWithTheReleasedLibrary…` | A library of 1.0.0 is told of a spool once, and works beside a new one. | Deleted. `Refusals.LibraryBefore201…` and `LibraryThatStatesNoRevision…` demand that it is refused, with the cause. |
+| `mailbox/refusal_test.cc`, two cases of `Vouchers` | Their hand-made workers passed for 1.0.0, which was never asked to yield. | Those workers now yield. The assertions are the same. |
+| `mailbox/retained_test.cc`, `TheBlocksCountForNothingInAnAsideQueue` | A primary of 2.0.0 would not count the copies as set aside. | Deleted with that version. |
+| `host/block_backups_test.cc` | A backup of the blocks counts only if no primary of 1.0.0 can have followed it. | Deleted with that rule. The tests of backups in `tests/operations` are unchanged. |
+| `operations/test_unsigned_blocks.py` | An unsigned list is not believed, and the pair switches over so that a standby of 2.0.0 applies its own. | Only the first half. Every mate now signs. |
+| `operations/test_idle_spares.py` | `fleet roll` takes the idle spare last, and its last command does not name one in maintenance. | It takes it first, and no command names one in maintenance. |

@@ -67,8 +67,7 @@ Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outl
     echoed_ = role_.stamp;
     announced_ = presence;
     pinged_at_ = now;
-    AppendRecord(output_,
-                 frame::Ping{presence.instance, now, echoed_, presence.occupation, outlived, /*tells_outlived=*/true});
+    AppendRecord(output_, frame::Ping{presence.instance, now, echoed_, presence.occupation, outlived});
   }
   if (!output_.empty()) {
     transport_.Write(endpoint_, output_);

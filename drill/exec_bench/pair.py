@@ -137,6 +137,7 @@ class Pair:
         command = [str(self.hitless), "mailbox", "export", "-a", "app", "--config", str(self.folder / "a.toml")]
         with subprocess.Popen([*command, *options], stdout=subprocess.PIPE) as exporter:
             assert exporter.stdout
+            exporter.stdout.readline()  # the window
             yield from (bytes.fromhex(json.loads(line)["payload"]) for line in exporter.stdout)
         if exporter.returncode != 0:
             raise subprocess.CalledProcessError(exporter.returncode, command)

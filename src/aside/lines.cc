@@ -13,8 +13,8 @@
 namespace hitless::aside {
 namespace {
 
-constexpr std::array kReasonNames{"in_doubt", "deadly",     "unread",  "state_lost",
-                                  "unsent",   "unanswered", "skipped", "retained"};
+constexpr std::array kReasonNames{"in_doubt",   "deadly",  "unread",   "state_lost", "unsent",
+                                  "unanswered", "skipped", "retained", "no_receipt"};
 
 using Line = nlohmann::json;
 
@@ -67,6 +67,8 @@ class Importer {
     if (type == "spool") {
       Begin(line.at("messages").get<uint64_t>() + line.at("sends").get<uint64_t>());
       if (!line.value("checkpoint", "").empty()) ++passed_over;
+    } else if (type == "window") {
+      return absl::OkStatus();
     } else if (type == "checkpoint" || type == "entry" || type == "fragment") {
       ++passed_over;
     } else {

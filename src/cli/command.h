@@ -78,7 +78,9 @@ struct MailboxOptions {
   bool all = false;
   uint64_t association = 0;  // to feed them on; zero for the one that has their addresses and ports
   bool waiting = false;      // those that wait for the application, and not those that are set aside
-  bool retained = false;     // or the copies of what its programs have read
+  bool retained = false;     // also all copies of what its programs have read; for a drop, only those
+  bool set_aside = false;    // no copies at all
+  bool force = false;        // Every program that was replaced has ended.
 };
 // `verb` is "list", "export", "skip", "feed", "drop" or "import".
 Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options);

@@ -44,7 +44,7 @@ struct FleetSpare {
   std::string serves;
   std::set<std::string> pairs;
   bool in_maintenance = false;
-  Json started;  // when its process did; a spare of version 2.0.0 does not say
+  Json started;  // when its process did
 
   void Refresh();
   bool waits_for_side() const { return state == "idle" || state == "no-arbiter"; }
@@ -55,7 +55,7 @@ using Procedure = std::function<absl::StatusOr<std::string>(FleetMember&)>;
 // Likewise for a spare that serves none, once every pair is done.
 using SpareProcedure = std::function<absl::StatusOr<std::string>(FleetSpare&, const std::vector<FleetMember>&)>;
 Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
-                   const SpareProcedure& for_spares, Format format);
+                   const SpareProcedure& for_spares, Format format, bool spares_first = false);
 absl::Status Explain(const std::string& what, const absl::Status& why);
 
 // One pair's part of `fleet roll`.

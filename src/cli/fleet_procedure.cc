@@ -100,10 +100,14 @@ absl::Status FleetMember::AwaitSteady(const ProcedureOptions& options, const std
 }
 
 Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
-                   const SpareProcedure& for_spares, Format format) {
+                   const SpareProcedure& for_spares, Format format, bool spares_first) {
   if (options.settle_s >= options.timeout_s) return absl::InvalidArgumentError("--settle must be less than --timeout");
   absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(fleet_options);
   if (!fleet.ok()) return fleet.status();
+
+  Json json = {
+      {"done", Json::array()}, {"failed", Json::array()}, {"untouched", Json::array()}, {"what", Json::object()}};
+  if (for_spares && spares_first) TreatSpares(fleet_options, *fleet, options.dry_run, for_spares, json);
 
   std::vector<std::optional<absl::StatusOr<std::string>>> results(fleet->size());
   std::optional<Progress> progress(fleet->size());
@@ -113,11 +117,10 @@ Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& op
     return result.ok() || options.dry_run;
   };
   // The first goes alone, so that a bad change costs one pair its protection and not several.
-  if (treat(0)) InParallel(fleet->size() - 1, options.at_once, [&](size_t index) { return treat(index + 1); });
+  if (json["failed"].empty() && treat(0))
+    InParallel(fleet->size() - 1, options.at_once, [&](size_t index) { return treat(index + 1); });
   progress.reset();
 
-  Json json = {
-      {"done", Json::array()}, {"failed", Json::array()}, {"untouched", Json::array()}, {"what", Json::object()}};
   for (size_t index = 0; index < results.size(); ++index) {
     const std::string& name = (*fleet)[index].name;
     const auto& result = results[index];
@@ -130,7 +133,8 @@ Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& op
       json["failed"].push_back({{"pair", name}, {"why", std::string(result->status().message())}});
     }
   }
-  if (for_spares && json["failed"].empty()) TreatSpares(fleet_options, *fleet, options.dry_run, for_spares, json);
+  if (for_spares && !spares_first && json["failed"].empty())
+    TreatSpares(fleet_options, *fleet, options.dry_run, for_spares, json);
   format == Format::kJson
       ? PrintJson(json)
       : fmt::print("{} {}, {} failed, {} untouched.\n", json["done"].size(), options.dry_run ? "checked" : "done",

@@ -27,7 +27,7 @@ absl::StatusOr<std::string> RollSpare(const ProcedureOptions& options, FleetSpar
   if (!ran.ok()) return Explain("the command failed", ran);
   for (const Instant give_up = host::Now() + FromSeconds(options.timeout_s); host::Now() < give_up;) {
     spare.Refresh();
-    const bool is_new = spare.started != old_start || old_start.is_null();
+    const bool is_new = spare.started != old_start;
     if (is_new && spare.state != "down" && spare.state != "no-arbiter") return "done";
     std::this_thread::sleep_for(100ms);
   }
@@ -106,7 +106,7 @@ Outcome FleetRoll(const FleetOptions& fleet, const ProcedureOptions& options, Fo
     if (absl::Status status = RollPair(member, options); !status.ok()) return status;
     return "done";
   };
-  return TreatFleet(fleet, options, roll, std::bind_front(RollSpare, options), format);
+  return TreatFleet(fleet, options, roll, std::bind_front(RollSpare, options), format, /*spares_first=*/true);
 }
 
 }  // namespace hitless::cli

@@ -38,13 +38,10 @@ class RemoteMailbox {
     return answer.ok() ? absl::StatusOr<Json>(Json::parse(*answer)) : answer.status();
   }
 
-  // It fails for a primary of version 2.0.0, which answers a change before that is safe.
-  absl::StatusOr<mailbox::AsideQueue::Room> PrepareToChange() const {
+  absl::StatusOr<mailbox::AsideQueue::Room> Room() const {
     const absl::StatusOr<Json> page = Ask("list", {{"after", 0}, {"waiting", false}});
     if (!page.ok()) return page.status();
-    if (page->contains("room")) return mailbox::AsideQueue::Room{page->at("room").at(0), page->at("room").at(1)};
-    return absl::FailedPreconditionError(
-        "The primary's version cannot confirm that a change is safe. Upgrade it first.");
+    return mailbox::AsideQueue::Room{page->at("room").at(0), page->at("room").at(1)};
   }
 
   absl::Status Sync() const { return client_.Command("/sync").status(); }
@@ -57,9 +54,7 @@ class RemoteMailbox {
       const absl::StatusOr<Json> page = Ask("list", {{"after", after}, {"waiting", waiting}});
       if (!page.ok()) return page.status();
       before = std::exchange(after, page->at("after").get<uint64_t>());
-      if (waiting && !page->contains("last_waiting") && names.empty())
-        return absl::FailedPreconditionError("The primary's version cannot list all that waits. Upgrade it first.");
-      if (waiting) last = std::min(last, page->value("last_waiting", last));
+      if (waiting) last = std::min(last, page->at("last_waiting").get<uint64_t>());
       for (const Json& each : page->at("entries")) {
         Entry entry{each.at(0)};
         std::string encoded;
@@ -107,6 +102,21 @@ Outcome ExportMessages(const std::vector<RemoteMailbox::Entry>& entries) {
     std::puts(aside::Export(item, place).c_str());
   }
   return SaveExport(stdout, "-") ? Outcome(Exit::kDone) : absl::DataLossError("Cannot write the export.");
+}
+
+// It prints all that it has found, even if it fails.
+Outcome ExportOneList(const host::Config& config, const Pair& pair, const RemoteMailbox& mailbox,
+                      const MailboxOptions& options) {
+  absl::StatusOr<std::vector<RemoteMailbox::Entry>> set_aside = mailbox.Read(/*waiting=*/false, {});
+  if (!set_aside.ok()) return set_aside.status();
+  aside::OneList list(options.application, {options.retained, {options.names.begin(), options.names.end()}});
+  for (RemoteMailbox::Entry& entry : *set_aside) list.AddSetAside(std::move(entry.item));
+  absl::Status status = GatherRetained(config, pair, options.application, list);
+  if (const std::optional<std::string> missing = list.MissingName(); missing && status.ok())
+    return absl::NotFoundError(fmt::format("No message named {} is set aside or retained.", *missing));
+  status.Update(list.Print(time(nullptr), status.ok(), [](const std::string& line) { std::puts(line.c_str()); }));
+  if (!SaveExport(stdout, "-")) status.Update(absl::DataLossError("Cannot write the export."));
+  return status.ok() ? Outcome(Exit::kDone) : status;
 }
 
 // Requests of which none may take effect if an earlier one has met an objection.
@@ -188,7 +198,7 @@ Outcome ImportMessages(const RemoteMailbox& mailbox) {
   size_t passed_over = 0;
   const absl::StatusOr<std::vector<aside::Item>> items = aside::Import(std::cin, &passed_over);
   if (!items.ok()) return items.status();
-  const auto room = mailbox.PrepareToChange();
+  const auto room = mailbox.Room();
   const auto present = room.ok() ? mailbox.Read(/*waiting=*/false, {}) : room.status();
   const absl::Status kept = present.ok() ? CheckAllWillBeKept(*items, *present, *room) : present.status();
   if (!kept.ok()) return kept;
@@ -199,7 +209,7 @@ Outcome ImportMessages(const RemoteMailbox& mailbox) {
 
 // A link may come back between two requests. Its later messages must then not overtake those that were refused. A send
 // can also be refused for its stream alone.
-std::vector<Series> RequestsByLink(const std::vector<RemoteMailbox::Entry>& entries, uint64_t association) {
+std::vector<Series> RequestsByLink(const std::vector<RemoteMailbox::Entry>& entries, const MailboxOptions& options) {
   constexpr size_t kNamesAtOnce = 16;
   std::vector<Series> requests;
   std::map<std::tuple<std::string, uint16_t, uint16_t, std::optional<uint16_t>>, size_t> places;
@@ -208,7 +218,8 @@ std::vector<Series> RequestsByLink(const std::vector<RemoteMailbox::Entry>& entr
     const auto [place, is_new] =
         places.try_emplace({item.peer_address, item.peer_port, item.local_port, sent_on}, requests.size());
     Series& series = is_new ? requests.emplace_back() : requests[place->second];
-    if (is_new || series.back()["names"].size() == kNamesAtOnce) series.push_back({{"association", association}});
+    if (is_new || series.back()["names"].size() == kNamesAtOnce)
+      series.push_back({{"association", options.association}, {"force", options.force}});
     series.back()["names"].push_back(item.name);
   }
   return requests;
@@ -222,16 +233,15 @@ std::vector<Series> RequestsToSkip(const std::vector<RemoteMailbox::Entry>& entr
 }
 
 Outcome ChangeMessages(const RemoteMailbox& mailbox, const std::string& verb,
-                       const std::vector<RemoteMailbox::Entry>& entries, uint64_t association) {
-  if (const auto room = mailbox.PrepareToChange(); !room.ok()) return room.status();
+                       const std::vector<RemoteMailbox::Entry>& entries, const MailboxOptions& options) {
   std::set<std::tuple<std::string, uint16_t, uint16_t>> links;
   for (const auto& [number, item] : entries) links.emplace(item.peer_address, item.peer_port, item.local_port);
-  if (association != 0 && links.size() > 1) {
+  if (options.association != 0 && links.size() > 1) {
     return absl::FailedPreconditionError(
         "Those messages are of several links, and an association succeeds only one. Choose its messages with --name.");
   }
   const char* const done = verb == "skip" ? "set aside" : verb == "feed" ? "fed back" : "dropped";
-  return AskEach(mailbox, verb, verb == "skip" ? RequestsToSkip(entries) : RequestsByLink(entries, association),
+  return AskEach(mailbox, verb, verb == "skip" ? RequestsToSkip(entries) : RequestsByLink(entries, options),
                  entries.size(), done);
 }
 
@@ -245,11 +255,12 @@ Outcome Mailbox(const host::Config& config, const std::string& verb, const Mailb
   const absl::StatusOr<RemoteMailbox> mailbox = RemoteMailbox::Find(pair, options.application);
   if (!mailbox.ok()) return mailbox.status();
   if (verb == "import") return ImportMessages(*mailbox);
-  if (options.retained)
-    return only_reads ? ExportRetained(config, pair, options.application) : DropRetained(pair, options.application);
+  if (verb == "export" && !options.waiting && !options.set_aside) return ExportOneList(config, pair, *mailbox, options);
+  if (options.retained) return DropRetained(pair, options.application);
+  if (verb == "feed" && !options.force) AwaitEndOfReaders(pair, options.application);
   const auto entries = mailbox->Read(options.waiting || verb == "skip", options.names);
   if (!entries.ok()) return entries.status();
-  if (!only_reads) return ChangeMessages(*mailbox, verb, *entries, options.association);
+  if (!only_reads) return ChangeMessages(*mailbox, verb, *entries, options);
   return verb == "list" ? PrintMessages(*entries, options.waiting) : ExportMessages(*entries);
 }
 

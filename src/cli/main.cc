@@ -366,16 +366,19 @@ class CommandLine {
           ->allow_extra_args(false);
     };
     CLI::App* list = add("list", "List the messages that are set aside.");
-    CLI::App* print = add("export", "Print each of them as a line of JSON.");
+    CLI::App* print = add("export", "Print all that is in doubt, as lines of JSON.");
     for (CLI::App* command : {list, print}) {
       name(command);
       command->add_flag("--waiting", mailbox_.waiting, "Instead, those that wait for the application");
     }
-    print->add_flag("--retained", mailbox_.retained, "Instead, what programs under `hitless exec` have lately read")
-        ->excludes("--waiting", "--name");
+    print->add_flag("--retained", mailbox_.retained, "Also the finished reads of programs under `hitless exec`")
+        ->excludes("--waiting");
+    print->add_flag("--set-aside", mailbox_.set_aside, "Only the messages that are set aside")
+        ->excludes("--waiting", "--retained");
     name(add("skip", "Set waiting messages aside. The application goes on from its last commit."))->required();
     CLI::App* feed = add("feed", "Give set-aside messages to the application, behind all that waits.");
     Option(feed, "--association", "ID", mailbox_.association, "The successor of their link, if that has another port");
+    feed->add_flag("--force", mailbox_.force, "Every program that was replaced has ended, and is not just paused");
     for (CLI::App* command : {feed, add("drop", "Delete set-aside messages.")}) {
       CLI::Option_group* which = command->add_option_group("which");
       name(which);

@@ -1,13 +1,11 @@
 #include "cli/retained.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 
 #include <thread>
 
-#include "aside/lines.h"
 #include "host/retained/archive_calls.h"
-#include "mailbox/retained_block.h"
+#include "host/system/clock.h"
 
 namespace hitless::cli {
 namespace {
@@ -26,22 +24,32 @@ absl::Status AskOfRetained(const Pair& pair, const std::string& application, con
   }
 }
 
-// There may be millions, so each is printed as it comes. It goes on past a failure, and remembers the first.
-class RetainedExport {
+// The primary needs up to 3 s to be sure that a program has ended.
+void WaitWhile(const Pair& pair, const std::string& application, const char* doubt) {
+  const std::string glance = Json{{"application", application}, {"after", 0}, {"through", 0}}.dump();
+  for (const Instant give_up = host::Now() + 3500ms; host::Now() < give_up; std::this_thread::sleep_for(100ms)) {
+    const absl::StatusOr<Json> page = ParseReply((*pair.Primary())->client.Command("/mailbox/list-retained", glance));
+    if (!page.ok() || !page->value(doubt, false)) return;
+  }
+}
+
+// It goes on past a failure, and remembers the first.
+class RetainedGatherer {
  public:
-  RetainedExport(const host::Key& key, const Pair& pair, std::string application)
-      : key_(key), application_(std::move(application)) {
+  RetainedGatherer(const host::Key& key, const Pair& pair, std::string application, aside::OneList& list)
+      : key_(key), application_(std::move(application)), list_(list) {
     for (const Node& node : pair.nodes) machines_.push_back(&node);
   }
 
   // Blocks that have left the state before a page was made are in files by then.
-  void PrintPage(const Json& page) {
+  void TakePage(const Json& page) {
+    if (!moved_) run_at_work_ = page.at("run_at_work");
     const uint64_t moved = page.value("moved", uint64_t{0});
-    if (std::exchange(moved_, moved) != moved) PrintNewFiles();
+    if (std::exchange(moved_, moved) != moved) TakeNewFiles();
     for (const Json& each : page.at("blocks")) {
       std::string block;
       if (!absl::Base64Unescape(each.get<std::string>(), &block)) Fail("a block cannot be read");
-      PrintBlock(AsBytes(block));
+      list_.AddBlock(AsBytes(block), run_at_work_);
     }
   }
 
@@ -52,7 +60,7 @@ class RetainedExport {
     status_.Update(absl::DataLossError(fmt::format("The export may lack some of the older reads: {}.", why)));
   }
 
-  void PrintNewFiles() {
+  void TakeNewFiles() {
     std::map<Archive::File, std::vector<const Node*>> holders;
     std::vector<Archive::File> expected;
     std::map<Archive::Run, uint32_t> released_before;
@@ -64,7 +72,7 @@ class RetainedExport {
         return true;
       }
       for (const Archive::File& file : answer->inventory.files) {
-        if (file.run.application == application_ && !printed_.contains(file)) holders[file].push_back(node);
+        if (file.run.application == application_ && !taken_.contains(file)) holders[file].push_back(node);
       }
       std::ranges::copy(answer->sole_files, std::back_inserter(expected));
       for (const auto& [run, before] : answer->inventory.releases)
@@ -76,59 +84,54 @@ class RetainedExport {
     } else if (!silent.empty()) {
       fmt::print(stderr, "The export has all reads since the pair's last cold start, but {}.\n", silent);
     }
-    for (const auto& [file, nodes] : holders) PrintFile(file, nodes);
-    if (moved_ != 0 && !printed_.contains(Archive::File::FirstOf(application_)))
+    for (const auto& [file, nodes] : holders) TakeFile(file, nodes);
+    if (moved_ != 0 && !taken_.contains(Archive::File::FirstOf(application_)))
       Fail("both machines have lost their files since the last drop");
     for (const Archive::File& file : expected) {
-      if (file.run.application == application_ && !printed_.contains(file) &&
+      if (file.run.application == application_ && !taken_.contains(file) &&
           file.last_second >= released_before[file.run])
         Fail("a disk has been lost since the last drop, before the other had fetched all of its files");
     }
   }
 
-  void PrintFile(const Archive::File& file, std::span<const Node* const> holders) {
-    printed_.insert(file);
+  void TakeFile(const Archive::File& file, std::span<const Node* const> holders) {
+    taken_.insert(file);
     bool is_released = true;
     for (const Node* const node : holders) {
       const absl::StatusOr<host::ArchiveAnswer> answer = host::AskArchive(node->client, key_, {.file = file});
       is_released = is_released && answer.ok() && !answer->has_file;
       if (!answer.ok()) continue;
       const Archive::Blocks blocks = Archive::Unpack(file, answer->contents);
-      for (const ByteView block : blocks.intact) PrintBlock(block);
+      for (const ByteView block : blocks.intact) list_.AddBlock(block, run_at_work_);
       if (blocks.is_whole) return;
     }
     if (!is_released) Fail(fmt::format("no machine can read all of the file whose name begins with {}", file.serial));
   }
 
-  // A takeover may have stored a block twice. Such repeats are never far apart.
-  void PrintBlock(ByteView block) {
-    constexpr size_t kNamesRemembered = 1'000'000;
-    if (names_.size() > kNamesRemembered) earlier_names_ = std::exchange(names_, {});
-    for (const aside::Item& item : mailbox::ItemsInBlock(block)) {
-      if (!earlier_names_.contains(item.name) && names_.insert(item.name).second)
-        std::puts(aside::Export(item).c_str());
-    }
-  }
-
   const host::Key& key_;
   std::string application_;
+  aside::OneList& list_;
+  uint32_t run_at_work_ = 0;           // as of the first page
   std::vector<const Node*> machines_;  // that have answered so far
   std::optional<uint64_t> moved_;
-  std::set<Archive::File> printed_;
-  absl::flat_hash_set<std::string> names_;
-  absl::flat_hash_set<std::string> earlier_names_;
+  std::set<Archive::File> taken_;
   absl::Status status_;
 };
 
 }  // namespace
 
-Outcome ExportRetained(const host::Config& config, const Pair& pair, const std::string& application) {
-  RetainedExport printer(config.key, pair, application);
+absl::Status GatherRetained(const host::Config& config, const Pair& pair, const std::string& application,
+                            aside::OneList& list) {
+  WaitWhile(pair, application, "may_have_ended");
+  RetainedGatherer gatherer(config.key, pair, application, list);
   absl::Status status =
-      AskOfRetained(pair, application, "/mailbox/list-retained", [&](const Json& page) { printer.PrintPage(page); });
-  if (!SaveExport(stdout, "-")) status.Update(absl::DataLossError("Cannot write the export."));
-  status.Update(printer.status());
-  return status.ok() ? Outcome(Exit::kDone) : status;
+      AskOfRetained(pair, application, "/mailbox/list-retained", [&](const Json& page) { gatherer.TakePage(page); });
+  status.Update(gatherer.status());
+  return status;
+}
+
+void AwaitEndOfReaders(const Pair& pair, const std::string& application) {
+  WaitWhile(pair, application, "has_paused_reader");
 }
 
 Outcome DropRetained(const Pair& pair, const std::string& application) {

@@ -1,12 +1,17 @@
 #pragma once
 
+#include "aside/one_list.h"
 #include "cli/pair.h"
 
-// `hitless mailbox export` and `drop` with `--retained`. The latest reads are in the primary's state, and the others in
+// The retained reads in `hitless mailbox export` and `drop`. The latest are in the primary's state, and the others in
 // files on both machines.
 namespace hitless::cli {
 
-Outcome ExportRetained(const host::Config& config, const Pair& pair, const std::string& application);
+// It adds all that it can, even if it fails.
+absl::Status GatherRetained(const host::Config& config, const Pair& pair, const std::string& application,
+                            aside::OneList& list);
+// Gives the primary time to notice the end of a program that has just been killed.
+void AwaitEndOfReaders(const Pair& pair, const std::string& application);
 Outcome DropRetained(const Pair& pair, const std::string& application);
 
 }  // namespace hitless::cli

@@ -4,7 +4,7 @@
 
 namespace hitless::host {
 
-// Such as "2.0.0+1a2b3c4d": the release, and the commit if that is known.
+// Such as "3.0.0+1a2b3c4d": the release, and the commit if that is known.
 std::string Version();
 
 // Empty in any program but `hitless`, and in one that was built from a tree of unknown origin.

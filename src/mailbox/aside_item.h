@@ -20,7 +20,8 @@ struct AsideItem {
     kUnsent = 4,      // likewise, of a message that was on its way to the peer
     kUnanswered = 5,  // A program has read it, and has ended with answers owed.
     kSkipped = 6,     // by the operator
-    kRetained = 7,    // A program has read it, and has shown no sign of holding it: see RetainedReads.
+    kRetained = 7,    // It is only the copy of a read: see RetainedReads.
+    kNoReceipt = 8,   // likewise, but its program has ended, and nothing says that it had finished it
   };
 
   static constexpr size_t kLongestText = 128;
@@ -36,6 +37,9 @@ struct AsideItem {
   bool unordered = false;
   Bytes payload;
 
+  bool is_copy() const { return reason == Reason::kRetained || reason == Reason::kNoReceipt; }
+  // A program has read it, and one that was only paused may still act on it.
+  bool was_read() const { return is_copy() || reason == Reason::kInDoubt || reason == Reason::kUnanswered; }
   // Only such a one may be set aside.
   bool IsSound() const {
     return !payload.empty() && payload.size() <= sctp::kMaxMessageSize &&
@@ -55,8 +59,11 @@ struct Retention {
   uint32_t second = 0;           // of the block, by the sidecar's clock
   uint32_t released_before = 0;  // The run's blocks of earlier seconds are no longer needed.
   Bytes block;                   // see retained_block.h
+  uint32_t ring_seconds = UINT32_MAX;  // as in its blocks' RingSize
 
-  static void Fields(auto& self, auto&& visit) { visit(self.run, self.second, self.released_before, self.block); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.run, self.second, self.released_before, self.block, Appended(self.ring_seconds));
+  }
 };
 
 // What an instance asks. To carry it out twice changes nothing more.
@@ -66,7 +73,7 @@ struct AsideChange {
   std::vector<AsideItem> added;
   bool are_parked = false;             // It may still finish those, so they count only once it is no longer the owner.
   std::vector<std::string> withdrawn;  // It has finished those.
-  Retention retention;                 // Version 2.0.0 ignores it.
+  Retention retention;
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.added, self.are_parked, self.withdrawn, Appended(self.retention));

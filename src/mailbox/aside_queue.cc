@@ -75,8 +75,8 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
       const bool is_settled = place->second.parked_by == 0 || place->second.parked_by == TagOf(parked_by);
       // Every read is retained, so any other reason says more.
       const auto says_more = [&] {
-        return parked_by == InstanceId{} && item.reason != AsideItem::Reason::kRetained &&
-               ItemAt(place->second.number).value_or(AsideItem{}).reason == AsideItem::Reason::kRetained;
+        return parked_by == InstanceId{} && !item.is_copy() &&
+               ItemAt(place->second.number).value_or(AsideItem{}).is_copy();
       };
       if (is_settled && !says_more()) continue;
       Remove({&item.name, 1}, *PermitRemoval(proof::SuccessorInTurn{.is_taken = true}));
@@ -132,13 +132,18 @@ std::optional<AssociationId> AsideQueue::AssociationFor(const AsideItem& item, A
 }
 
 // No real TSN is as low as a number of this queue, so the message gets a name that no other has.
-AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationId successor) {
-  if (!service_.recorder.takes_new_facts()) return "the mate may be of an earlier version";
+AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationId successor, bool has_paused_reader) {
   const auto place = places_.find(DigestOfName(name));
   if (place == places_.end()) return fmt::format("no message named {} is set aside", name);
   const DeliveryNumber number = place->second.number;
   const std::optional<AsideItem> item = ItemAt(number);
   if (!item) return fmt::format("{} cannot be read", name);
+  if (has_paused_reader && item->was_read()) {
+    return fmt::format(
+        "a program that was replaced may only be paused, and may yet act on {}. End that program, or make sure that it "
+        "has ended and give --force",
+        name);
+  }
   const std::optional<AssociationId> id = AssociationFor(*item, successor);
   if (!id) {
     return fmt::format("{} is of the link between {} port {} and our port {}, which {}", name, item->peer_address,

@@ -43,8 +43,8 @@ class AsideQueue {
   void Remove(std::span<const std::string> names, Permit permit);
   // Puts it at the end of the application's mailbox, or of the send queue if it is unsent, on the association that has
   // its peer's address and both its ports. Only the operator can tell a link's `successor` with another port from a
-  // parallel link.
-  Objection FeedBack(const std::string& name, AssociationId successor = {});
+  // parallel link. With `has_paused_reader`, it refuses a message that a program has read.
+  Objection FeedBack(const std::string& name, AssociationId successor = {}, bool has_paused_reader = false);
   // Takes a message out of the application's mailbox. No instance may be attached, or be able to resume.
   bool Skip(Entry waiting, size_t most_bytes);
 

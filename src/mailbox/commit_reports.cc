@@ -11,8 +11,7 @@ std::optional<frame::Refusal> PassOnReport(const std::map<ConnectionId, std::uni
   frame::CommitsReported answer{question.reading};
   const auto can_report = [&](const auto& entry) {
     const Connection& other = *entry.second;
-    return &other != &asker && other.application == asker.application &&
-           other.revision >= frame::ReportCommits::kRevision;
+    return &other != &asker && other.application == asker.application;
   };
   const auto next = std::find_if(connections.upper_bound(question.after), connections.end(), can_report);
   if (next != connections.end()) {

@@ -12,7 +12,6 @@ struct Connection {
   ConnectionId id;
   std::string application;  // until it is greeted, the name that the host authenticated
   bool greeted = false;
-  uint8_t revision = 0;  // the library's: see frame::kRevision
   Instant greeted_at = kLongAgo;
   FrameReader reader;  // unless the host has its own
 
@@ -35,7 +34,7 @@ struct Connection {
 
   void OnPing(const frame::Ping& ping) {
     occupation = ping.occupation;
-    outlived = ping.tells_outlived ? std::optional(ping.outlived) : std::nullopt;
+    outlived = ping.outlived;
     if (occupation == frame::Occupation::kAtRest) earlier_work.reset();
   }
   // The messages of which its application could die now.

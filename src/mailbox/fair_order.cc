@@ -49,7 +49,7 @@ Instant FairOrder::Step(Instant now, const Service& service, const std::string& 
   if (state_ == State::kNoFlood) return kNever;
   due_at_ = now + kBetweenSweepSteps;
   // A copy that lacks the older deliveries has no place for one that overtakes them, and may be the only one on a disk.
-  if (!service.recorder.takes_new_facts() || !service.recorder.AreAllCopiesWholeThrough(log_index_)) return due_at_;
+  if (!service.recorder.AreAllCopiesWholeThrough(log_index_)) return due_at_;
 
   Overtaken step{application, {next_ends_at_.value - std::min<uint64_t>(kSweptAtOnce, next_ends_at_ - front)}};
   mailbox.Walk(step.after, next_ends_at_, [&](DeliveryNumber number, const Delivery& delivery) {

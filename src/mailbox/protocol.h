@@ -16,8 +16,9 @@ namespace hitless::mailbox::frame {
 
 inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
 inline constexpr uint16_t kVersion = 2;
-// Each end says which frames it can read. One that does not say reads as zero, and gets none that is marked as later.
+// Each end says which frames it can read, and gets none that is marked as later.
 inline constexpr uint8_t kRevision = 3;
+inline constexpr uint8_t kOldestRevision = 2;  // of version 2.0.1
 
 inline constexpr size_t kMaxHelloSize = kKiB;
 inline constexpr size_t kMaxSize = 11 * kMiB;
@@ -71,8 +72,9 @@ struct Hello {
   uint32_t magic = kMagic;
   uint16_t version = kVersion;
   std::string application;
-  uint8_t revision = 0;
+  uint8_t revision = kRevision;
   static void Fields(auto& self, auto&& visit) {
+    if constexpr (requires { self.revision = 0; }) self.revision = 0;  // Version 1.0.0 sends none.
     visit(self.magic, self.version, self.application, Appended(self.revision));
   }
 };
@@ -90,11 +92,11 @@ struct Ping {
   Instant sent_at;              // by the library's clock
   std::optional<Instant> echo;  // the latest Role's stamp
   Occupation occupation = Occupation::kAtWork;
-  DeliveryNumber outlived;      // The application has taken this delivery, and has come back for more.
-  bool tells_outlived = false;  // A library of 2.0.0 does not.
+  DeliveryNumber outlived;  // The application has taken this delivery, and has come back for more.
   static void Fields(auto& self, auto&& visit) {
+    bool always_true = true;  // as version 2.0.1 expects
     visit(self.instance, self.sent_at, self.echo, Appended(self.occupation), Appended(self.outlived),
-          Appended(self.tells_outlived));
+          Appended(always_true));
   }
 };
 
@@ -111,13 +113,14 @@ struct Attach {
   // If it is resuming, what its first Attached said. A mailbox that stands before that has forgotten this ownership.
   std::optional<InstanceId> predecessor;
   uint64_t generation = 0;
-  MailboxVoucher voucher;                 // the latest that it has had
-  std::optional<uint64_t> table_version;  // of its last TableEntries, or zero; nothing if it cannot read those
-  bool restores = false;  // It may put back entries of a lost lineage, so its part is to have the deletions too.
+  MailboxVoucher voucher;      // the latest that it has had
+  uint64_t table_version = 0;  // of its last TableEntries, or zero
+  bool restores = false;       // It may put back entries of a lost lineage, so its part is to have the deletions too.
   static void Fields(auto& self, auto&& visit) {
+    bool always_true = true;  // as version 2.0.1 expects
     visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
-          self.worker, self.predecessor, self.generation, self.voucher, Appended(self.table_version),
-          Appended(self.restores));
+          self.worker, self.predecessor, self.generation, self.voucher, Appended(always_true),
+          Appended(self.table_version), Appended(self.restores));
   }
 };
 
@@ -169,7 +172,7 @@ struct Commit {
   }
 };
 
-// From revision 1, and only while the Role has `table_room`. A commit that may also change the table, and by which a
+// A commit that may also change the table, and by which a
 // worker may send on any association.
 struct RelayCommit : Commit {
   static constexpr uint8_t kType = 11;
@@ -198,7 +201,7 @@ struct Order {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.order); }
 };
 
-// These three are from revision 1. Types 24 to 26 and 56 to 59 were those of revision 0 for spools.
+// Types 24 to 26 and 56 to 59 are no longer used.
 
 // Begins a pass over what the lineage that is on offer has left. It ends any earlier one.
 struct OpenSpool {
@@ -235,10 +238,9 @@ struct ReleaseSpool {
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
 
-// From revision 2. Every instance gives this once a spool is on offer. The gateway keeps each connection's last.
+// Every instance gives this once a spool is on offer. The gateway keeps each connection's last.
 struct ReportCommits {
   static constexpr uint8_t kType = 17;
-  static constexpr uint8_t kRevision = 2;
   static constexpr size_t kMaxReport = kMaxSize - kKiB;
   Lineage lineage;
   bool is_final = false;  // Otherwise its application may commit more in that lineage.
@@ -293,20 +295,20 @@ struct Inquiry {
   static void Fields(auto& self, auto&& visit) { visit(self.term, self.sends, Appended(self.relayed)); }
 };
 
-// From revision 1. Asks how one of the application's associations stands.
+// Asks how one of the application's associations stands.
 struct Inspect {
   static constexpr uint8_t kType = 9;
   AssociationId association;
   static void Fields(auto& self, auto&& visit) { visit(self.association); }
 };
 
-// From revision 1. Answers YieldAsked. The instance is deposed here, so the requests that follow are dropped.
+// Answers YieldAsked. The instance is deposed here, so the requests that follow are dropped.
 struct Yield {
   static constexpr uint8_t kType = 10;
   static void Fields(auto&, auto&&) {}
 };
 
-// From revision 1. Any instance may ask. A node that does not serve ignores it.
+// Any instance may ask. A node that does not serve ignores it.
 struct SetAside {
   static constexpr uint8_t kType = 12;
   uint64_t number = 0;  // the library's own count
@@ -320,21 +322,6 @@ using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Or
 
 // From the gateway.
 
-// In revision 0 each machine offered its own spools. A later gateway says that it has none.
-struct FormerSpools {
-  struct Offer {
-    SpoolId id;
-    Lineage lineage;
-    static void Fields(auto& self, auto&& visit) { visit(self.id, self.lineage); }
-  };
-
-  bool known = true;
-  std::vector<Offer> offers;
-  std::vector<Lineage> to_come;
-  std::vector<Offer> leftovers;  // Role appends them.
-  static void Fields(auto& self, auto&& visit) { visit(self.known, self.offers, self.to_come); }
-};
-
 struct Role {
   static constexpr uint8_t kType = 32;
   uint32_t term = 0;  // changes whenever anything but the spool does, which ends every attachment
@@ -342,19 +329,17 @@ struct Role {
   Lineage lineage;
   Epoch epoch;
   std::optional<Lineage> former;  // the lineage that this one replaced
-  FormerSpools former_spools;
   Duration ping_interval = kPingInterval;
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
   std::string pair;          // its name
   Seal seal{};
-  bool answers_inquiries = true;       // A library of revision 0 asks only if this says so.
   std::vector<std::string> endpoints;  // of both machines, as ADDRESS:PORT
   uint8_t revision = 0;
   std::optional<Lineage> spool;  // whose spools the owner can read now
   // While requests queue at the gateway: the last that it has read, and how many bytes may follow before sends wait.
   RequestNumber last_read;
   std::optional<uint64_t> request_window;
-  // How much the requests after `last_read` may add to the table. Nothing beside a mate of version 1.
+  // How much the requests after `last_read` may add to the table. Only a node that serves says so.
   std::optional<uint64_t> table_room;
   bool is_watching = false;  // A message may be deadly, so the application should show that it lives.
   // The last lineage that this process has stopped serving without a handover. It keeps its copy until a successor or a
@@ -365,12 +350,13 @@ struct Role {
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.former_spools,
-          Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
-          Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
-          Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window),
-          Appended(self.table_room), Appended(self.is_watching), Appended(self.stepped_aside_from),
-          Appended(self.doubted), Appended(self.spool_waits));
+    std::array<uint8_t, 9> constant{1};  // These two say nothing, but version 2.0.1 expects them.
+    std::array<uint8_t, 5> second_constant{1};
+    visit(self.term, self.serving, self.lineage, self.epoch, self.former, constant, Appended(self.ping_interval),
+          Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(second_constant),
+          Appended(self.endpoints), Appended(self.revision), Appended(self.spool), Appended(self.last_read),
+          Appended(self.request_window), Appended(self.table_room), Appended(self.is_watching),
+          Appended(self.stepped_aside_from), Appended(self.doubted), Appended(self.spool_waits));
   }
 };
 
@@ -447,7 +433,7 @@ struct Deposed {
   }
 };
 
-// From revision 1. The workers are about to change.
+// The workers are about to change.
 struct YieldAsked {
   // The other workers wait this long for it. Its library holds deliveries back until it has consumed none for as long.
   static constexpr Duration kPatience = 1s;

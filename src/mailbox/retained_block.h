@@ -2,8 +2,9 @@
 
 #include "mailbox/aside_item.h"
 
-// A block of retained reads is the time at which it was made, in seconds since 1970, and then any number of these
-// messages. Blocks are stored, in the WAL and in spools.
+// A block of retained reads is the time at which it was made, in seconds since 1970, then any number of these
+// messages, and then its BlockNotes. Those of version 2.0.1 have no notes. Blocks are stored, in the WAL, in spools and
+// in files.
 namespace hitless::mailbox {
 
 struct RetainedMessage {
@@ -24,29 +25,82 @@ struct RetainedMessage {
   }
 };
 
-inline void AddToBlock(Bytes& block, int64_t time, const RetainedMessage& message) {
+// What a run keeps: the copies of its last `seconds`, and beyond those the latest `bytes` as far as there is room.
+struct RingSize {
+  uint32_t seconds = UINT32_MAX;
+  uint64_t bytes = UINT64_MAX;
+
+  bool Needs(uint32_t second, uint32_t last_second) const { return uint64_t{second} + seconds >= last_second; }
+};
+
+// The counts run through the end of the block, so any block that is left shows how many copies before it are gone.
+struct BlockNotes {
+  // It stands where a message has the length of its address, so no reader takes the notes for a message.
+  static constexpr uint32_t kMark = UINT32_MAX;
+
+  uint32_t run = 0;
+  uint64_t reads = 0;
+  uint64_t without_receipt = 0;  // among those
+  RingSize ring;
+  Bytes lacks_receipt;  // a bit for each message
+  uint32_t mark = kMark;
+
+  void NoteNoReceipt(size_t message) {
+    lacks_receipt.resize(message / 8 + 1);
+    lacks_receipt.back() |= 1U << message % 8;
+  }
+  bool LacksReceipt(size_t message) const {
+    return message / 8 < lacks_receipt.size() && (lacks_receipt[message / 8] >> message % 8 & 1) != 0;
+  }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.reads, self.without_receipt, self.ring.bytes, self.mark, self.run, self.ring.seconds,
+          self.lacks_receipt);
+  }
+};
+
+// A message, or the notes.
+void AddToBlock(Bytes& block, int64_t time, const auto& part) {
   if (block.empty()) Encoder{block}(time);
-  Encoder{block}(message);
+  Encoder{block}(part);
+}
+inline void AddToBlock(Bytes& block, int64_t time, const RetainedMessage& message) {
+  AddToBlock<>(block, time, message);
 }
 
-// The gateway does not look into a block, so one may be malformed. Its messages then end at the flaw.
-inline std::vector<AsideItem> ItemsInBlock(ByteView block) {
-  std::vector<AsideItem> items;
-  Decoder decoder(block);
-  int64_t time = 0;
-  decoder(time);
-  for (RetainedMessage each; decoder(each), decoder.ok();) {
-    items.push_back({.name = NameOfMessage(each.lineage, each.tags, each.tsn),
-                     .reason = AsideItem::Reason::kRetained,
-                     .time = time,
-                     .peer_address = {each.peer_address.begin(), each.peer_address.end()},
-                     .peer_port = each.peer_port,
-                     .local_port = each.local_port,
-                     .stream = each.stream,
-                     .payload_protocol = each.payload_protocol,
-                     .unordered = each.unordered,
-                     .payload = {each.payload.begin(), each.payload.end()}});
+// The gateway does not check a block, so one may be malformed. Its messages then end at the flaw.
+struct RetainedBlock {
+  explicit RetainedBlock(ByteView block) {
+    Decoder decoder(block);
+    decoder(time);
+    ByteView rest = decoder.rest();
+    for (RetainedMessage each; decoder(each), decoder.ok(); rest = decoder.rest()) messages.push_back(each);
+    if (!DecodeFields(rest, notes.emplace()) || notes->mark != BlockNotes::kMark) notes.reset();
   }
+
+  AsideItem ItemAt(size_t index) const {
+    const RetainedMessage& message = messages[index];
+    return {
+        .name = NameOfMessage(message.lineage, message.tags, message.tsn),
+        .reason = notes && notes->LacksReceipt(index) ? AsideItem::Reason::kNoReceipt : AsideItem::Reason::kRetained,
+        .time = time,
+        .peer_address = {message.peer_address.begin(), message.peer_address.end()},
+        .peer_port = message.peer_port,
+        .local_port = message.local_port,
+        .stream = message.stream,
+        .payload_protocol = message.payload_protocol,
+        .unordered = message.unordered,
+        .payload = {message.payload.begin(), message.payload.end()}};
+  }
+
+  int64_t time = 0;
+  std::vector<RetainedMessage> messages;  // They point into the block.
+  std::optional<BlockNotes> notes;
+};
+
+inline std::vector<AsideItem> ItemsInBlock(ByteView encoded) {
+  const RetainedBlock block(encoded);
+  std::vector<AsideItem> items;
+  for (size_t index = 0; index < block.messages.size(); ++index) items.push_back(block.ItemAt(index));
   return items;
 }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kBlocksOnPage = 1024, kBytesOfBlocksOnPage = 512 * kKiB;
 constexpr size_t kPagesInParcel = 4, kBytesInParcel = 2 * kMiB;
 constexpr Duration kMateSavesWithin = 2s, kOwnerReturnsWithin = 3s;
+constexpr size_t kMostRunsRemembered = 1024, kMostPausedOwners = 16;
 constexpr Duration kNoteLastBlockEvery = 1h;
 
 uint32_t RunOf(const sctp::Send& block) { return block.number.value >> 32; }
@@ -47,11 +48,54 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
   if (!change.block.empty()) Add(change);
   // A deposed instance may not know yet that it has ended, so its release does not count.
   const uint32_t owner = OwnersTag();
-  if (change.run == 0 || AsideQueue::TagOf(instance) != owner || !service_.store.Find(mailbox_)) return;
-  if (const Stored known = stored(); known.owner != owner || known.run != change.run)
-    Remove({}, Stored{known.moved, owner, change.run, known.sole_files});
+  if (change.run == 0 || AsideQueue::TagOf(instance) != owner) return;
+  if (Stored known = stored(); known.owner != owner || known.run != change.run || known.has_owner_ended) {
+    known.paused = PausedOwners();
+    std::erase(known.paused, owner);
+    known.has_owner_ended = false;
+    known.owner = owner;
+    known.run = change.run;
+    Remove({}, known);
+  }
+  if (reaches_.size() == kMostRunsRemembered) reaches_.erase(reaches_.begin());
+  reaches_[change.run] = {{change.ring_seconds}, change.second};
   if (change.run != owners_run_.number) owners_run_ = {change.run};
   owners_run_.released_before = change.released_before;
+}
+
+// Beyond the limit, a tag that no instance has stands for the others. Only the operator can clear that.
+std::vector<uint32_t> RetainedReads::PausedOwners() const {
+  Stored known = stored();
+  if (known.owner != 0 && !known.has_owner_ended) known.paused.push_back(known.owner);
+  if (owner_ == Owner::kAttached) std::erase(known.paused, OwnersTag());
+  if (known.paused.size() > kMostPausedOwners) {
+    known.paused.resize(kMostPausedOwners);
+    known.paused.back() = AsideQueue::kNobody;
+  }
+  return known.paused;
+}
+
+void RetainedReads::NoteEnded(std::span<const uint32_t> owners) {
+  if (owners.empty()) return;
+  Stored known = stored();
+  for (const uint32_t owner : owners) {
+    std::erase(known.paused, owner);
+    known.has_owner_ended |= owner == known.owner;
+  }
+  Remove({}, known);
+}
+
+// A library that wakes from a pause hangs up too. It gets time to dial again, and its sidecar time to end the program.
+void RetainedReads::WatchPausedOwners(Instant now, const std::function<bool(uint32_t)>& has_let_go) {
+  constexpr Duration kDialsAgainWithin = 1250ms;
+  std::map<uint32_t, Instant> before = std::exchange(let_go_since_, {});
+  std::vector<uint32_t> ended;
+  for (const uint32_t owner : PausedOwners()) {
+    if (!has_let_go(owner)) continue;
+    const Instant since = let_go_since_[owner] = before.try_emplace(owner, now).first->second;
+    if (now >= since + kDialsAgainWithin) ended.push_back(owner);
+  }
+  NoteEnded(ended);
 }
 
 size_t RetainedReads::bytes() const {
@@ -136,6 +180,7 @@ void RetainedReads::Remove(std::vector<DeliveryNumber> numbers, std::optional<St
   std::optional<Bytes> checkpoint;
   if (stored) Encoder{checkpoint.emplace()}(*stored);
   Recorder& log = service_.recorder;
+  if (!service_.store.Find(mailbox_)) log.Record(Regrouped{mailbox_});
   log.Record(
       Committed{mailbox_, {}, std::move(checkpoint), {.released = std::move(numbers)}, log.unreplicated_commits()});
 }
@@ -151,6 +196,7 @@ void RetainedReads::Sweep(Instant now) {
     if (now >= away_since_ + kOwnerReturnsWithin) owner_ = Owner::kEnded;
   }
   SweepReleased();
+  if (is_full()) SweepUnneeded();
   SweepOld(now);
 }
 
@@ -165,6 +211,19 @@ void RetainedReads::SweepReleased() {
     return true;
   });
   Remove(std::move(released));
+}
+
+void RetainedReads::SweepUnneeded() {
+  const uint32_t at_work = RunAtWork();
+  std::vector<DeliveryNumber> unneeded;
+  Walk(unneeded_swept_through_, [&](DeliveryNumber number, const sctp::Send& block) {
+    if (RunOf(block) == at_work) return false;
+    const auto reach = reaches_.find(RunOf(block));
+    if (reach != reaches_.end() && !reach->second.ring.Needs(SecondOf(block), reach->second.last_second))
+      unneeded.push_back(number);
+    return true;
+  });
+  Remove(std::move(unneeded));
 }
 
 void RetainedReads::SweepOld(Instant now) {

@@ -1,26 +1,28 @@
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <map>
 
-#include "mailbox/aside_item.h"
+#include "mailbox/retained_block.h"
 #include "mailbox/service.h"
 
 namespace hitless::mailbox {
 
 // Copies of what one application's programs have lately read under `hitless exec`, as the primary works on them.
 //
-// Nothing proves that such a program has finished a message, so its sidecar hands the pair a copy of each read before
-// it consumes it. Only that sidecar releases its copies. So when it ends in any way, they stay until the operator drops
-// them, or `kKeptFor` has passed.
+// A read may get no receipt, and a contract may be false, so the sidecar hands the pair a copy of each read before it
+// consumes it. The copies of one *run* of a program are a ring, whose oldest that sidecar releases. When it ends in any
+// way, those that its RingSize needs stay until the operator drops them, or `kKeptFor` has passed.
 //
-// No copy goes for want of room. Beyond three quarters of it the oldest are a *surplus*, which the host moves to the
-// machines' disks in parcels. If the room fills all the same, the sidecar is told to stop feeding its program.
+// Beyond three quarters of their room the oldest are a *surplus*, which the host moves to the machines' disks in
+// parcels. If the room fills all the same, ended runs give up what they do not need, and the sidecar is told to stop
+// feeding its program.
 //
 // The blocks lie in a mailbox of their own, like the items of an AsideQueue and by the same facts. A send's number is
 // its block's run and second. No two have the same context, since an AsideQueue counts by that.
 class RetainedReads {
  public:
-  // Version 2.0.0 takes it for the AsideQueue of an application that has set nothing aside.
   static constexpr std::string_view kSuffix = "/retained/aside";
   static constexpr Duration kKeptFor = 72h;  // by one primary; the next begins anew
 
@@ -43,6 +45,14 @@ class RetainedReads {
   bool may_have_ended() const { return owner_ == Owner::kAway && RunAtWork() != 0; }
   uint32_t RunAtWork() const;  // or zero
   uint32_t released_before() const { return RunAtWork() == owners_run_.number ? owners_run_.released_before : 0; }
+
+  // The tags of owners that have gone, and whose programs are not known to have ended. One that was only paused may
+  // still act on what it has read.
+  std::vector<uint32_t> PausedOwners() const;
+  void NoteEnded(std::span<const uint32_t> owners);
+  // An owner *has let go* if it has closed its connection, or has heard of its deposition. Its program dies with its
+  // sidecar, and a deposed sidecar ends a program that holds any read.
+  void WatchPausedOwners(Instant now, const std::function<bool(uint32_t owner)>& has_let_go);
 
   void set_room(size_t bytes) { room_ = bytes; }
   size_t bytes() const;
@@ -71,15 +81,22 @@ class RetainedReads {
     uint32_t owner = 0;  // the tag of the last that has named its run
     uint32_t run = 0;
     Bytes sole_files;
+    std::vector<uint32_t> paused;  // before `owner`
+    bool has_owner_ended = false;
 
     static void Fields(auto& self, auto&& visit) {
-      visit(self.moved, Appended(self.owner), Appended(self.run), Appended(self.sole_files));
+      visit(self.moved, Appended(self.owner), Appended(self.run), Appended(self.sole_files), Appended(self.paused),
+            Appended(self.has_owner_ended));
     }
   };
   struct Run {
     uint32_t number = 0;
     uint32_t released_before = 0;  // a second
     DeliveryNumber swept_through;
+  };
+  struct Reach {
+    RingSize ring;
+    uint32_t last_second = 0;
   };
   struct Leaving {
     uint64_t id = 0;
@@ -102,6 +119,7 @@ class RetainedReads {
   // Visits a page of the blocks after `after`, and moves that past each for which `visit` returns true.
   void Walk(DeliveryNumber& after, auto&& visit) const;
   void SweepReleased();
+  void SweepUnneeded();
   void SweepOld(Instant now);
 
   Service service_;
@@ -110,6 +128,9 @@ class RetainedReads {
   Owner owner_ = Owner::kAway;
   Instant away_since_ = kNever;
   Run owners_run_;
+  std::map<uint32_t, Reach> reaches_;  // of the runs that this primary has heard
+  DeliveryNumber unneeded_swept_through_;
+  std::map<uint32_t, Instant> let_go_since_;  // of the paused owners
   std::deque<Note> notes_;
   size_t room_ = SIZE_MAX;
   std::deque<Leaving> leaving_;

@@ -161,11 +161,11 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
           [&](const frame::Hello& hello) { return Greet(connection, hello); },
           [&](const frame::Attach& attach) { return OnAttach(connection, attach); },
           [&](const frame::Ping& ping) {
-            if (!attachment && !connection.candidacy) connection.instance = ping.instance;
+            if (!attachment && !connection.candidacy) Rename(connection, ping.instance);
             connection.delay.OnStamp(connection.last_heard, ping.sent_at);
             connection.OnPing(ping);
             OnEcho(connection, ping);
-            return connection.revision == 0 ? TellOfUnreadableSpool(connection) : Outcome();
+            return Outcome();
           },
           [&](const frame::Credit& credit) {
             if (attachment) attachment->OnCredit(credit.bytes);
@@ -230,8 +230,12 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
     return Refusal{Fault::kApplication, "no listener, dial or permit names this application"};
   }
   connection.application = hello.application;
+  if (hello.revision < frame::kOldestRevision) {
+    old_libraries_[hello.application] = connection.last_heard;
+    return Refusal{Fault::kVersion,
+                   "the application's library, or its `hitless exec`, is older than 2.0.1; upgrade it"};
+  }
   connection.greeted = true;
-  connection.revision = hello.revision;
   connection.greeted_at = connection.last_heard;
   Announce(connection);
   return std::nullopt;
@@ -240,7 +244,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
 std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Attach& attach) {
   if (attach.instance == InstanceId{}) return Refusal{Fault::kMalformed, "zero names no instance"};
   Detach(connection);
-  connection.instance = attach.worker != WorkerId{} ? attach.worker : attach.instance;
+  Rename(connection, attach.worker != WorkerId{} ? attach.worker : attach.instance);
   if (!service_ || attach.term != term_) return std::nullopt;  // A newer Role is on its way.
 
   const Position& position = service_->store.PositionOf(connection.application);
@@ -284,21 +288,6 @@ std::optional<Refusal> Server::AskSpools(Connection& connection, const frame::Sp
     return Refusal{Fault::kOverrun, "too many requests for spools"};
   spools_.Ask(connection.id, connection.application, request);
   return std::nullopt;
-}
-
-// A library of revision 0 can be told nothing in words but by a refusal, after which it is away for a second. So each
-// instance is told once, and by the primary only if there is no other node to do it.
-std::optional<Refusal> Server::TellOfUnreadableSpool(const Connection& connection) {
-  constexpr size_t kMostRemembered = 4096;
-  const SpoolListing spools = spools_.List(connection.application);
-  const bool tells = spools.waits && (!service_ || (connection.attachment && !spools.has_other_voice));
-  if (!tells || connection.instance == InstanceId{} || told_of_spool_.size() == kMostRemembered ||
-      !told_of_spool_.insert(connection.instance.value | kTriesInInstance).second) {
-    return std::nullopt;
-  }
-  return Refusal{Fault::kVersion,
-                 "a spool waits, which only a client library of version 2 can read; upgrade the library (live traffic "
-                 "goes on)"};
 }
 
 void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
@@ -372,7 +361,7 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   Begin(connection, attach, Share{}, former_owner != attach.instance ? std::optional(former_owner) : std::nullopt);
 }
 
-// A WAL may have forgotten what was offered to the last owner. And a mate of 2.0.0 keeps a Doubt only in this form.
+// A WAL may have forgotten what was offered to the last owner.
 void Server::BeforeOwnerChanges(const std::string& application) {
   ++counters_.owner_changes;
   const Position& position = service_->store.PositionOf(application);
@@ -438,7 +427,6 @@ void Server::ChangeTerm(Instant now) {
   aside_queues_.clear();
   retained_reads_.clear();
   redeliveries_.clear();
-  is_relaying_barred_ = false;
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {
     connection->attachment.reset();
@@ -485,8 +473,6 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
-  const bool is_barred = service_ && !MayRelay();
-  if (std::exchange(is_relaying_barred_, is_barred) != is_barred) AnnounceToAll();
   if (now >= looked_at_ + frame::kRoleInterval) {
     looked_at_ = now;
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));
@@ -573,10 +559,17 @@ Connection* Server::FindAttached(std::string_view application, AssociationId ass
   return nullptr;
 }
 
+// An application does not count while an instance of it is refused for its version, though others are heard. So the
+// pair is not protected beside a mate that still serves that instance, and a rolling upgrade stops at the first
+// machine.
 std::set<std::string> Server::NamesHeardSince(Instant since) const {
   std::set<std::string> names;
   for (const auto& [id, connection] : connections_) {
     if (connection->greeted && connection->last_heard >= since) names.insert(connection->application);
+  }
+  constexpr Duration kRefusedOneReturnsWithin = 3s;
+  for (const auto& [name, refused_at] : old_libraries_) {
+    if (refused_at + kRefusedOneReturnsWithin >= since) names.erase(name);
   }
   return names;
 }

@@ -117,17 +117,17 @@ class Server {
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::AskKept& question);
-  std::optional<frame::Refusal> TellOfUnreadableSpool(const Connection& connection);
   std::optional<frame::Refusal> OnSetAside(const Connection& connection, const frame::SetAside& request);
   std::optional<frame::Refusal> OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
                                               std::span<Payload> payloads);
-  bool MayRelay() const;
   std::optional<uint64_t> TableRoomOf(const std::string& application) const;
   frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;
   void NoteFailure(const Connection& connection);
   void CountCrashes(const std::string& application);
   void Retain(const Connection& connection, const Retention& change);
   void SweepRetained(Instant now);
+  bool HasLetGo(uint32_t former_owner) const;
+  void Rename(Connection& connection, InstanceId instance);
   bool DeliverTo(Connection& connection);
   bool IsWithheldFrom(const Connection& connection);
   void FlagCopiedMessages(Instant now);
@@ -190,10 +190,9 @@ class Server {
   size_t retaining_applications_ = 0;
   Instant warned_of_retained_at_ = kLongAgo;
   std::map<std::string, Redeliveries> redeliveries_;
-  std::optional<Disputes> disputes_;           // while there is a service
-  std::optional<Lineage> stepped_aside_from_;  // as in frame::Role
-  std::set<uint64_t> told_of_spool_;           // instances, whichever try
-  bool is_relaying_barred_ = false;            // as of the last turn. A new term cannot tell yet.
+  std::optional<Disputes> disputes_;              // while there is a service
+  std::optional<Lineage> stepped_aside_from_;     // as in frame::Role
+  std::map<std::string, Instant> old_libraries_;  // when one of each application was last refused
   Duration unfinished_for_{};
 };
 

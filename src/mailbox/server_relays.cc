@@ -13,12 +13,9 @@ size_t TableChargeOf(const Store& store, const std::string& application) {
 
 }  // namespace
 
-// A mate of version 1 could carry on neither. So the first such commit waits until there is none, and then bars it.
-bool Server::MayRelay() const { return service_->recorder.takes_new_facts() || service_->store.has_tables(); }
-
 // Workers divide what is free, so that together they keep to the limit.
 std::optional<uint64_t> Server::TableRoomOf(const std::string& application) const {
-  if (!service_ || is_relaying_barred_) return std::nullopt;
+  if (!service_) return std::nullopt;
   const size_t limit = config_.TableMemoryOf(application);
   const size_t room = limit - std::min(limit, TableChargeOf(service_->store, application));
   return room / std::max<size_t>(service_->store.PositionOf(application).seats.size(), 1);
@@ -38,9 +35,7 @@ std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, cons
   const Table* const table = service_->store.FindTable(connection.application);
   const bool is_stale = commit.based_on && table != nullptr &&
                         table->WouldUndo(commit.changes, *commit.based_on, connection.attachment->share().seat);
-  if (is_repeat || (fits && !is_stale && MayRelay()))
-    return connection.attachment->requests().Execute(commit, payloads);
-  is_relaying_barred_ = !MayRelay();
+  if (is_repeat || (fits && !is_stale)) return connection.attachment->requests().Execute(commit, payloads);
   Depose(connection, Ending::kAsked);
   Announce(connection);
   return std::nullopt;

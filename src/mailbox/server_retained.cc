@@ -31,7 +31,24 @@ void Server::SweepRetained(Instant now) {
   const std::vector<std::string> applications = RetainedReads::ApplicationsIn(service_->store);
   retaining_applications_ =
       std::ranges::count_if(applications, [&](const std::string& each) { return RetainedOf(each)->bytes() != 0; });
-  for (const std::string& application : applications) RetainedOf(application)->Sweep(now);
+  for (const std::string& application : applications) {
+    RetainedReads& reads = *RetainedOf(application);
+    reads.Sweep(now);
+    reads.WatchPausedOwners(now, std::bind_front(&Server::HasLetGo, this));
+  }
+}
+
+bool Server::HasLetGo(uint32_t former_owner) const {
+  const auto is_meant = [&](InstanceId instance) { return AsideQueue::TagOf(instance) == former_owner; };
+  return succession_.HasDeparted(is_meant) &&
+         std::ranges::none_of(connections_, [&](const auto& each) { return is_meant(each.second->instance); });
+}
+
+// A library draws a new name once it has heard of its deposition.
+void Server::Rename(Connection& connection, InstanceId instance) {
+  const bool is_new = AsideQueue::TagOf(instance) != AsideQueue::TagOf(connection.instance);
+  if (is_new && connection.instance != InstanceId{}) succession_.OnDeparted(connection.instance);
+  connection.instance = instance;
 }
 
 }  // namespace hitless::mailbox

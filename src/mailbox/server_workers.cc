@@ -93,7 +93,7 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
     std::erase_if(postponed->slow, [&](WorkerId worker) { return !at_work.contains(worker); });
     if (!postponed->slow.empty()) {
       AskToYield(application, postponed->slow);  // One may have attached only since it was to be asked.
-      if (!service_->recorder.takes_new_facts() || staying.size() == position.seats.size()) return deadline;
+      if (staying.size() == position.seats.size()) return deadline;
       if (newcomers.empty()) return std::min(deadline, Relieve(now, application, staying, *postponed));
       FillVacantSeats(application, position, staying, newcomers);
       return deadline;
@@ -126,9 +126,7 @@ std::set<WorkerId> Server::WorkersAtWork(const std::string& application, const P
     if (position.HolderOf(worker) != InstanceId{}) at_work.insert(worker);
   }
   for (const auto& [id, connection] : connections_) {
-    if (connection->application != application || !at_work.contains(connection->instance)) continue;
-    const bool can_yield = connection->revision > 0;
-    if (connection->candidacy || (connection->attachment && !can_yield)) at_work.erase(connection->instance);
+    if (connection->application == application && connection->candidacy) at_work.erase(connection->instance);
   }
   return at_work;
 }

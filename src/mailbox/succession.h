@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/time.h"
@@ -24,9 +25,15 @@ class Succession {
   Duration ping_interval() const { return ping_interval_; }
 
   void OnTermBegan(Instant now) { term_began_ = now; }
-  void OnDeparted(InstanceId instance) { NoteDeparture({instance, kLongAgo}); }  // It has closed its connection.
+  void OnDeparted(InstanceId instance) { NoteDeparture({instance, kLongAgo}); }  // It has closed, or given up its name.
   // The gateway has closed it, which says nothing of the instance. So that has time to dial again.
   void OnHungUp(Instant now, InstanceId instance);
+
+  // Whether the last connection that has ended, of an instance that `is_meant`, was closed from its side.
+  bool HasDeparted(const auto& is_meant) const {
+    const auto last = std::ranges::find_if(departures_, is_meant, &Departure::instance);
+    return last != departures_.end() && last->gone_at == kLongAgo;
+  }
 
   bool IsAlive(Instant now, Instant last_heard) const {
     return now < GoneAt({.attached = true, .last_heard = last_heard});

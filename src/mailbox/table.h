@@ -12,7 +12,7 @@
 namespace hitless::mailbox {
 
 // What a commit has put and deleted. It follows that commit's own fact. The first one, which may be empty, creates the
-// table. A mate of version 1 can read neither of these two, so none is fed from then on.
+// table.
 struct TableChanged {
   static constexpr uint8_t kType = 115;
   std::string application;

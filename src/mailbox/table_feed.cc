@@ -15,12 +15,11 @@ TableFeed::TableFeed(const Store& store, std::string application, const frame::A
       application_(std::move(application)),
       share_(share),
       term_(attach.term),
-      is_wanted_(attach.table_version.has_value()),
       wants_deletions_(attach.restores),
-      reached_(attach.resuming ? attach.table_version.value_or(0) : 0) {}
+      reached_(attach.resuming ? attach.table_version : 0) {}
 
 const Table* TableFeed::FindTable() {
-  if (is_wanted_ && table_ == nullptr) table_ = store_.FindTable(application_);
+  if (table_ == nullptr) table_ = store_.FindTable(application_);
   return table_;
 }
 

@@ -29,7 +29,6 @@ class TableFeed {
   std::string application_;
   Share share_;
   uint32_t term_;
-  bool is_wanted_;                // A library of version 1 could not read the frames.
   bool wants_deletions_;          // even those from before its load
   const Table* table_ = nullptr;  // once it exists
   uint64_t began_at_ = 0;         // the table's version when the load began

@@ -28,7 +28,10 @@ class Aside:
         return hitless("exec", "aside", "--aside", self.file)
 
     def items(self):
-        return self._exported()
+        return self._exported("--set-aside")
+
+    def window(self):
+        return self._exported()[0]
 
     def _exported(self, *options):
         """A change of roles, which a busy machine may cause, refuses the export. No other failure is tried again."""
@@ -50,7 +53,7 @@ class Aside:
         return [bytes.fromhex(each["payload"]) for each in self.items() if reason in (None, each["reason"])]
 
     def retained(self):
-        return [bytes.fromhex(each["payload"]) for each in self._exported("--retained")]
+        return [bytes.fromhex(each["payload"]) for each in self._exported("--retained")[1:]]
 
     def await_payloads(self, count, reason=None):
         eventually(lambda: len(self.payloads(reason)) >= count)

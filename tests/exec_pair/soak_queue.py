@@ -22,6 +22,7 @@ while message := ours.recv(1 << 16):
     program.crash()
     command = [BIN / "hitless", "mailbox", "export", "--retained", "-a", name, "--config", lab.folder / "a.toml"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as export:
+        export.stdout.readline()  # the window
         oldest = json.loads(export.stdout.readline())
         export.kill()
     assert oldest["payload"][:8] == "00000000"

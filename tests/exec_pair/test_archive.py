@@ -175,6 +175,23 @@ def test_a_last_copy_of_which_nothing_is_left_fails_the_export_and_costs_no_prot
     assert "no machine can read all" in failure.value.stderr
 
 
+def test_a_file_that_has_gone_from_both_disks_fails_the_export(lab, run, peer, port, aside):
+    leave_files(lab, run, peer, port)
+    lost = sorted(files(lab, "a"))[1]
+    for node in "ab":
+        lab.kill(node)
+    for node in "ab":
+        (lab.folder / node / "state/retained-lab" / lost).unlink()
+        lab.start(node)
+    lab.await_protection()
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        aside.command("export", stderr=subprocess.PIPE)
+    assert f"no machine can read all of the file whose name begins with {lost.split('-')[0]}" in failure.value.stderr
+    assert all("retained_reads_damaged" in (lab.folder / f"{node}.log").read_text() for node in "ab")
+    aside.command("drop", "--retained")
+    assert aside.retained() == []
+
+
 def test_an_export_fails_if_the_only_disk_left_had_missed_some_files(lab, run, peer, port, aside):
     program, association = run(ANSWER_WITH_THE_NUMBER), peer.connect(port)
     exchange(peer, association, range(100))
@@ -214,7 +231,7 @@ def test_an_export_without_one_of_the_disks_says_so(lab, run, peer, port, aside)
     with pytest.raises(subprocess.CalledProcessError) as failure:
         aside.command("export", "--retained", stderr=subprocess.PIPE)
     assert "node b does not say" in failure.value.stderr
-    assert len(failure.value.stdout.splitlines()) == 200
+    assert len(failure.value.stdout.splitlines()) == 1 + 200 and '"whole":false' in failure.value.stdout
 
 
 def test_a_living_program_releases_its_files(lab, run, peer, port, aside):

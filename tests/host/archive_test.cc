@@ -14,7 +14,9 @@ struct ArchiveFolder : spool::Folder {
     std::ranges::transform(files, std::back_inserter(names), [](const auto& file) { return file.first; });
     return names;
   }
-  std::optional<Bytes> Read(const std::string& name, uint64_t, size_t) override { return files.at(name); }
+  std::optional<Bytes> Read(const std::string& name, uint64_t, size_t) override {
+    return files.contains(name) ? std::optional(files.at(name)) : std::nullopt;
+  }
   Error Append(const std::string& name, ByteView bytes) override {
     files[name] = {bytes.begin(), bytes.end()};
     return failure;
@@ -59,7 +61,61 @@ TEST_F(Archiving, TheStoredFormOpens) {
   next.Open(now);
   const Archive::File file{5, {"my-app", 7}, 9, 9};
   EXPECT_TRUE(Archive::Unpack(file, next.Read(file).value()).is_whole);
-  EXPECT_EQ(folder.files.size(), 1U);
+  EXPECT_FALSE(folder.files.contains("draft-1"));
+}
+
+TEST_F(Archiving, AFileThatHasGoneFromTheFolderIsDamagedUntilItIsReleased) {
+  const Archive::File file = Add(1, 0);
+  ASSERT_EQ(folder.files.erase("1-1-0-21-my-app"), 1U);
+  Archive next(folder);
+  next.Open(now);
+  next.CheckNext();
+  EXPECT_TRUE(next.HasDamaged(file));
+  ASSERT_TRUE(next.Drop(now, {"my-app"}).ok());
+  EXPECT_TRUE(folder.files.empty());
+}
+
+class Trimming : public Archiving {
+ protected:
+  // One file for each second. Returns their size.
+  size_t AddRun(uint32_t run, uint32_t seconds, std::optional<mailbox::RingSize> ring) {
+    Bytes block;
+    mailbox::AddToBlock(block, 0, {.payload = Bytes(kKiB)});
+    if (ring) mailbox::AddToBlock(block, 0, mailbox::BlockNotes{.run = run, .ring = *ring});
+    const Bytes packed = Archive::Pack({&block, 1});
+    for (uint32_t second = 0; second < seconds; ++second) {
+      const Archive::File file{archive.last_serial() + 1, {"app", run}, second, static_cast<uint32_t>(packed.size())};
+      EXPECT_TRUE(archive.Add(now, file, packed).ok());
+    }
+    return packed.size();
+  }
+  // How many files each run has left.
+  std::map<uint32_t, int> Trim(uint64_t room) {
+    folder.room = room;
+    EXPECT_TRUE(archive.Trim(now, 0).ok());
+    std::map<uint32_t, int> left;
+    for (const Archive::File& file : Files()) ++left[file.run.number];
+    return left;
+  }
+};
+
+TEST_F(Trimming, EndedRunsShareOneRingAndEachKeepsItsLastSeconds) {
+  const size_t size = AddRun(1, 10, {{2, 10 * kKiB}});
+  ASSERT_EQ(10 * kKiB / size, 9U);
+  AddRun(3, 7, {{2, 10 * kKiB}});
+  EXPECT_EQ(Trim(1024 * kMiB), (std::map<uint32_t, int>{{1, 3}, {3, 7}}));
+}
+
+TEST_F(Trimming, ARingWithoutALimitGivesWayOnlyToAFullDisk) {
+  AddRun(1, 10, {{2}});
+  EXPECT_EQ(Trim(1024 * kMiB), (std::map<uint32_t, int>{{1, 10}}));
+  EXPECT_EQ(Trim(0), (std::map<uint32_t, int>{{1, 3}}));
+}
+
+TEST_F(Trimming, ARunOfTheLastReleaseStaysWhole) {
+  AddRun(1, 100, std::nullopt);
+  AddRun(3, 5, {{0, 0}});
+  EXPECT_EQ(Trim(0), (std::map<uint32_t, int>{{1, 100}, {3, 1}}));
 }
 
 TEST_F(Archiving, AFailedWriteLeavesNothing) {
@@ -105,7 +161,7 @@ TEST_F(Archiving, AReleasedFileGoesAndIsNotFetchedAgain) {
   ASSERT_TRUE(archive.Apply(now, std::vector<Archive::Release>{{old.run, 2}}).ok());
   EXPECT_EQ(Files(), (std::vector{ended, young}));
   EXPECT_FALSE(archive.Lacks(old));
-  EXPECT_EQ(folder.files.size(), 2U);
+  EXPECT_EQ(folder.files.size(), 4U);  // with their markers
 }
 
 TEST_F(Archiving, AReleasedFileCountsNoLongerThoughItIsStillThere) {

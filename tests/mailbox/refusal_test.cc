@@ -14,6 +14,11 @@ struct EarlyAttach {
   }
 };
 
+struct HelloWithoutRevision {
+  static constexpr uint8_t kType = frame::Hello::kType;
+  static void Fields(auto&, auto&& visit) { visit(frame::kMagic, frame::kVersion, std::string("app")); }
+};
+
 // A client that does not use the library.
 class Refusals : public Site {
  protected:
@@ -77,6 +82,13 @@ class Vouchers : public Refusals {
     return latest.value();
   }
 
+  // That worker yields and bids again, so that the shares can change.
+  void YieldOn(ConnectionId other, WorkerId worker) {
+    std::swap(connection, other);
+    Write(frame::Yield{}, frame::Attach{.term = Latest<frame::Role>().term, .instance = {100}, .worker = worker});
+    connection = other;
+  }
+
   bool IsBelieved(const auto& word) {
     Write(word);
     return a().server.saw_later_state();
@@ -108,7 +120,10 @@ TEST_F(Vouchers, OfOneSeatProvesNothingAgainstAnother) {
     Write(frame::Hello{.application = "app"},
           frame::Attach{.term = 2, .instance = {7}, .incumbent = true, .worker = worker});
   };
-  for (const uint64_t worker : {1, 2, 1, 2}) bid({worker});
+  bid({1});
+  const ConnectionId first = connection;
+  bid({2});
+  YieldOn(first, {1});
   Write(frame::Commit{.first = {1}, .selection = Selection{}});
   const frame::MailboxVoucher voucher = Latest<frame::Accepted>().voucher.value();
   ASSERT_EQ(voucher.accepted, RequestNumber{1});
@@ -129,7 +144,9 @@ TEST_F(Vouchers, OfALaterGenerationProvesNothingAgainstAnEarlierSeat) {
   // The first worker has been silent while the second is heard, so it loses its seat.
   for (int ping = 0; ping < 2; ++ping, Run(10ms)) Write(frame::Ping{.instance = {2}});
   ASSERT_EQ(a().replica->mailboxes.PositionOf("app").generation, 2);
+  const ConnectionId second = connection;
   bid({7}, {1});
+  YieldOn(second, {2});
   Write(frame::Commit{.first = {1}, .selection = Selection{}});
   const frame::MailboxVoucher voucher = Latest<frame::Accepted>().voucher.value();
   ASSERT_EQ(voucher.accepted, RequestNumber{1});
@@ -253,6 +270,22 @@ TEST_F(Refusals, OnePeerHoldsNoMoreThanTheReserveWhateverTheLibrary) {
 }
 
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }
+
+TEST_F(Refusals, LibraryBefore201IsToldToUpgradeAndItsApplicationCountsAsMissingMeanwhile) {
+  Write(frame::Hello{.application = "app"});
+  ASSERT_THAT(a().server.NamesHeardSince(now), ElementsAre("app"));
+  const ConnectionId current = std::exchange(connection, a().Accept());
+  ExpectRefusedAndHarmless("older than 2.0.1", frame::Hello{.application = "app", .revision = 1});
+  EXPECT_THAT(a().server.NamesHeardSince(now), IsEmpty());
+  connection = current;
+  now += 5s;
+  Write(frame::Ping{});
+  EXPECT_THAT(a().server.NamesHeardSince(now), ElementsAre("app"));
+}
+
+TEST_F(Refusals, LibraryThatStatesNoRevisionIsToldToUpgrade) {
+  ExpectRefusedAndHarmless("older than 2.0.1", HelloWithoutRevision{});
+}
 
 TEST_F(Refusals, LibraryThatPredatesVouchersIsToldToUpgrade) {
   Write(frame::Hello{.application = "app"});

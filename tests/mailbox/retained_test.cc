@@ -205,12 +205,76 @@ TEST_F(Retaining, AnImportedCopyDoesNotHideThatItsMessageIsUnanswered) {
   EXPECT_EQ(entries.front().item.reason, kUnanswered);
 }
 
-// Version 2.0.0 knows no other kind of mailbox with that suffix.
-TEST_F(Retaining, TheBlocksCountForNothingInAnAsideQueue) {
-  Retain(owner, {.run = 1}, "read");
-  Retain(owner, {.run = 1}, "in the same second");
+TEST_F(Retaining, WhenTheRoomIsFullAnEndedRunKeepsOnlyItsLastSeconds) {
+  a().config.receive_memory = kMiB;
+  Retain(owner, {.run = 1, .second = 1, .ring_seconds = 5}, large);
+  Retain(owner, {.run = 1, .second = 2, .ring_seconds = 5}, "needed");
+  Retain(owner, {.run = 1, .second = 7, .ring_seconds = 5}, "last");
+  Retain(owner, {.run = 3, .ring_seconds = 5}, "at work");
+  Run(500ms);
+  ASSERT_EQ(Retained(a()).size(), 4U);
+  Retain(owner, {.run = 3, .ring_seconds = 5}, large);
+  Run(500ms);
+  EXPECT_THAT(Retained(a()), ElementsAre("needed", "last", "at work", large));
+}
+
+class ReplacedOwner : public Retaining {
+ protected:
+  ReplacedOwner() {
+    Retain(owner, {.run = 1}, "in hand");
+    Run();
+  }
+  static bool MayBePaused(Gateway& gateway) { return !gateway.server.RetainedOf("app")->PausedOwners().empty(); }
+  void Pause() {
+    owner.silent = true;
+    Run(500ms);
+    Retain(twin, {.run = 3});
+    Run();
+  }
+
+  Application& twin = Start();
+};
+
+TEST_F(ReplacedOwner, ThatHasHungUpHasEnded) {
+  EXPECT_FALSE(MayBePaused(a()));
+  Kill(owner);
+  Run(500ms);
+  TakeOver();
+  Run(2s);
+  EXPECT_FALSE(MayBePaused(b()));
+}
+
+TEST_F(ReplacedOwner, ThatIsSilentMayBePausedThroughATakeoverUntilItHangsUp) {
+  Pause();
+  EXPECT_TRUE(MayBePaused(a()));
+  TakeOver();
+  Run(5s);
+  EXPECT_TRUE(MayBePaused(b()));
+  Kill(owner);
+  Run(2s);
+  EXPECT_FALSE(MayBePaused(b()));
+}
+
+TEST_F(ReplacedOwner, ThatWakesHasTimeToEndItsProgram) {
+  Pause();
+  owner.silent = false;
+  Run(500ms);
+  EXPECT_TRUE(MayBePaused(a()));
+  Run(2s);
+  EXPECT_FALSE(MayBePaused(a()));
+}
+
+TEST_F(ReplacedOwner, ThatIsDeposedWhileAwakeHasEndedThoughItStaysConnected) {
+  const AssociationId id = a().replica->Open("app");
+  a().replica->Arrive(id, "skipped");
   Run();
-  EXPECT_EQ(a().server.AsideOf("app/retained")->size(), 0U);
+  DeliveryNumber after;
+  const AsideQueue::Entry waiting = a().server.AsideOf("app")->ListWaiting(after).at(0);
+  ASSERT_EQ(a().server.Skip("app", waiting.number, waiting.item.name, 0), std::nullopt);
+  Run(500ms);
+  EXPECT_TRUE(MayBePaused(a()));
+  Run(2s);
+  EXPECT_FALSE(MayBePaused(a()));
 }
 
 }  // namespace

@@ -83,13 +83,6 @@ static Bytes Rewritten(ByteView frames, auto&& change) {
   return rewritten;
 }
 
-static void ExpectOnlyReleasedFrames(ByteView frames) {
-  while (const std::optional<RawRecord> record = TakeRecord(frames)) {
-    const int type = record->type;
-    EXPECT_TRUE((32 <= type && type <= 42) || type == 48 || type == 49 || (56 <= type && type <= 61)) << type;
-  }
-}
-
 void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
   if (machine.silent) return;
   Wire& wire = wires_[endpoint];
@@ -105,7 +98,6 @@ void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
   if (!wire.connection) return;
   const ConnectionId id = *wire.connection;
   if (!keeps_vouchers) wire.unsent = Rewritten(wire.unsent, [](frame::Attach& attach) { attach.voucher = {}; });
-  if (is_released) wire.unsent = Rewritten(wire.unsent, [](frame::Hello& hello) { hello.revision = 0; });
   if (strands_next_bid && HasBid(wire.unsent)) {
     strands_next_bid = false;
     stranded = {id, std::move(wire.unsent)};
@@ -115,7 +107,6 @@ void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
     wire.unsent.erase(wire.unsent.begin(), end);
     if (!read.empty()) gateway.server.OnBytes(now, id, read);
     const Bytes arrived = std::exchange(gateway.pipes[id].to_client, {});
-    if (is_released) ExpectOnlyReleasedFrames(arrived);
     if (!arrived.empty()) core.OnBytes(now, endpoint, arrived);
     if (!wire.connection || !gateway.pipes[id].closed) return;
   }

@@ -65,9 +65,8 @@ class Application : client::Transport {
  public:
   client::Core core;
   bool silent = false;
-  size_t read_per_step = SIZE_MAX;  // bytes, by each machine
-  bool keeps_vouchers = true;       // A library of another make may not.
-  bool is_released = false;  // It passes for the library of 1.0.0, which hangs up on a frame that it does not know.
+  size_t read_per_step = SIZE_MAX;     // bytes, by each machine
+  bool keeps_vouchers = true;          // A library of another make may not.
   std::array<size_t, 2> routes{0, 1};  // the machine that each endpoint leads to
   // The library gives up the connection on which it has written its next bid. The network keeps that bid.
   bool strands_next_bid = false;

@@ -364,47 +364,6 @@ TEST_F(SpoolCopies, OneWhoseMachineFallsSilentIsGivenUpThoughThePrimaryHasNoFile
   EXPECT_FALSE(primary.TakeReport().is_fetching);
 }
 
-class LibraryOfVersion1 : public SpoolCopies {
- protected:
-  // Returns the reason of any refusal.
-  std::string Ping(Gateway& gateway, const std::string& name, InstanceId instance, bool attaches) {
-    const ConnectionId id = gateway.Accept();
-    const auto say = [&](const auto& frame) {
-      Bytes bytes;
-      AppendRecord(bytes, frame);
-      gateway.server.OnBytes(now, id, bytes);
-    };
-    const auto heard = [&]<typename Frame>(std::type_identity<Frame>) {
-      std::optional<Frame> last;
-      for (ByteView frames = gateway.pipes[id].to_client; const auto record = TakeRecord(frames);) {
-        if (record->type == Frame::kType) last = DecodeRecordAs<Frame>(*record);
-      }
-      return last;
-    };
-    say(frame::Hello{.application = name});
-    if (attaches) say(frame::Attach{.term = heard(std::type_identity<frame::Role>())->term, .instance = instance});
-    for (int pings = 0; pings < 60; ++pings, Run(10ms)) say(frame::Ping{instance});
-    gateway.server.OnClosed(id);
-    return heard(std::type_identity<frame::Refusal>()).value_or(frame::Refusal{}).reason;
-  }
-};
-
-TEST_F(LibraryOfVersion1, IsToldOnceOfASpoolAndNotByAPrimaryThatHasAStandby) {
-  Kill(*application);
-  ComeBack(wal, /*exact=*/true);
-  EXPECT_EQ(Ping(b(), "app", {7}, /*attaches=*/true), "");
-  EXPECT_EQ(Ping(a(), "other", {1 << 20}, /*attaches=*/false), "");
-  EXPECT_THAT(Ping(a(), "app", {7}, /*attaches=*/false), ::testing::HasSubstr("upgrade the library"));
-  EXPECT_EQ(Ping(a(), "app", {7}, /*attaches=*/false), "");
-}
-
-TEST_F(LibraryOfVersion1, IsToldOnceByALonePrimary) {
-  Kill(*application);
-  SpoolOnPrimary(wal, /*exact=*/true);
-  EXPECT_THAT(Ping(b(), "app", {7}, /*attaches=*/true), ::testing::HasSubstr("upgrade the library"));
-  EXPECT_EQ(Ping(b(), "app", {7}, /*attaches=*/true), "");
-}
-
 // The standby's copy has a commit that the WAL, which was put back and resumed, has forgotten with its message.
 TEST_F(Spools, ForkedHistoriesGiveEachCopysCheckpoint) {
   Bytes resumed = a().replica->log;

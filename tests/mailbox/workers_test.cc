@@ -666,20 +666,6 @@ TEST_F(PlainWorker, AndTheOthersGoOnIfTheNewcomerLeavesAgain) {
   FinishAndExpectOneAnswer();
 }
 
-TEST_F(Workers, OneWithTheReleasedLibraryWorksBesideANewOneAndHoldsUpNoGeneration) {
-  Hire().application->is_released = true;
-  Staff(2, 4);
-  Hire();
-  Work();
-  for (const Counter& worker : workers) EXPECT_EQ(worker.generation, workers.back().generation);
-  for (const AssociationId id : ids) a().replica->Arrive(id, "one");
-  Work();
-  TakeOver();
-  for (const AssociationId id : ids) b().replica->Arrive(id, "two");
-  Work(100ms);
-  for (const AssociationId id : ids) EXPECT_THAT(b().replica->Confirm(id), ElementsAre("one=1", "two=2"));
-}
-
 class WorkersOrders : public Workers {
  protected:
   WorkersOrders() {

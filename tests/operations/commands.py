@@ -79,7 +79,8 @@ class Operator:
         return self.run("mailbox", verb, "-a", "echo", *words, **options)
 
     def messages(self, *words):
-        return [json.loads(each) for each in self.mailbox("export", *words).splitlines()]
+        lines = [json.loads(each) for each in self.mailbox("export", *words).splitlines()]
+        return [line for line in lines if line.get("type") != "window"]
 
     def count(self, name, *words):
         return sum(each["payload"] == name.encode().hex() for each in self.messages(*words))

@@ -66,7 +66,7 @@ def _restart(host, meanwhile):
 
 
 def _roll(fleet, turns):
-    """Returns the words of the last command."""
+    """Returns the words of the first command."""
     asked = fleet.folder / "asked"
     asked.touch()
     roll = fleet.office.start("hitless", *_words("roll"), "--run", "echo {pair} {node} {address} >>asked")
@@ -76,12 +76,12 @@ def _roll(fleet, turns):
 
     for turn in range(turns):
         pair, node, _ = eventually(lambda: asked.read_text().splitlines()[turn:], 30)[0].split()
-        _restart(fleet.hosts[-1] if turn == 2 else fleet.gateways[pair, node].host, expect_wait)
+        _restart(fleet.hosts[-1] if node == "spare0" else fleet.gateways[pair, node].host, expect_wait)
     assert roll.wait(30) == 0
-    return asked.read_text().splitlines()[-1].split()
+    return asked.read_text().splitlines()[0].split()
 
 
-def test_fleet_roll_restarts_the_idle_spare_last(fleet):
+def test_fleet_roll_restarts_the_idle_spare_first(fleet):
     assert _roll(fleet, turns=3) == ["pair0", "spare0", fleet.spares["spare0"]]
 
 
@@ -92,4 +92,5 @@ def test_an_idle_spares_maintenance_outlasts_its_disk_and_keeps_a_roll_away(flee
     _restart(spare, lambda: shutil.rmtree(state))
     eventually((state / "maintenance-known").exists)
     assert (state / "maintenance").read_text() == "a disk\n"
-    assert "spare0" not in _roll(fleet, turns=2)
+    _roll(fleet, turns=2)
+    assert "spare0" not in (fleet.folder / "asked").read_text()

@@ -43,7 +43,7 @@ def _files(machine):
 def _retained(gateway):
     export = gateway.host.run("hitless", "mailbox", "export", "--retained", "-a", "app", "--config", gateway.config)
     assert export.returncode == 0, export.stderr
-    return [int(json.loads(line)["payload"][:8], 16) for line in export.stdout.splitlines()]
+    return [int(json.loads(line)["payload"][:8], 16) for line in export.stdout.splitlines()[1:]]
 
 
 def _await_protection(fleet):

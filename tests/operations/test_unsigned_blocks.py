@@ -1,11 +1,10 @@
-"""The blocks of a standby that cannot sign them, as version 2.0.0 cannot, take effect. Its answer is not believed."""
+"""A list of blocks that is not signed is not believed."""
 
 import subprocess
 import sys
 
 from commands import note_block
 from far_peer import load_rules
-from rig import eventually
 
 UNSIGNED_ADMIN_PORT = """
 import http.server, json, socketserver, urllib.request
@@ -22,6 +21,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers["Content-Length"]))
         forged = dict(id=8, peer="192.0.2.66", peer_port=0, local_port=0, networks=[])
         self.answer(json.dumps(dict(in_force=[forged], lifted=[])).encode())
+        print("answered", flush=True)
 
 server = socketserver.TCPServer(("203.0.113.9", 7412), Handler)
 print("ready", flush=True)
@@ -31,14 +31,13 @@ DETOUR = """table ip detour { chain out { type nat hook output priority -100
     ip daddr 203.0.113.2 tcp dport 7412 dnat to 203.0.113.9; }; }"""
 
 
-def test_a_block_that_only_the_standby_knows_takes_effect_though_its_answer_is_unsigned(site):
+def test_an_unsigned_answer_in_the_name_of_the_standby_blocks_nobody(site):
     site.b.kill()
     note_block(site.b, "192.0.2.7")
     server = site.office.start(sys.executable, "-c", UNSIGNED_ADMIN_PORT, stdout=subprocess.PIPE)
     assert server.stdout.readline() == "ready\n"
     load_rules(site.a.host, DETOUR)
     site.b.start()
-    note = site.a.config.parent / "state/blocks.json"
-    eventually(note.exists, 30)
-    assert "192.0.2.7" in note.read_text() and "192.0.2.66" not in note.read_text()
-    assert "blocks_unsigned" in (site.folder / "log").read_text()
+    for _ in range(2):  # The primary has dealt with the first answer when it asks again.
+        assert server.stdout.readline() == "answered\n"
+    assert "192.0.2.66" not in str(site.a.ask("peers"))

@@ -140,7 +140,7 @@ def play(site, scenario, rng):
 
 
 def set_aside_with_the_pair(site):
-    export = site.command("a", "mailbox", "export", "-a", "check").communicate()[0]
+    export = site.command("a", "mailbox", "export", "--set-aside", "-a", "check").communicate()[0]
     return [line for line in export.splitlines() if line.startswith("{")]
 
 

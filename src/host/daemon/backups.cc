@@ -15,19 +15,11 @@ std::string NameOfMaintenanceBackup(const Config& config) {
   return config.seat->own_pair ? "maintenance-node-" + config.mate().name : "maintenance-spare-" + config.seat->machine;
 }
 
-std::string HeadOfBlockBackup(const pair::Record& record, Epoch epoch) {
-  return fmt::format("cluster {} epoch {}: ", record.lineage.cluster_id, epoch.value);
+std::string HeadOfBlockBackup(const pair::Record& record) {
+  return fmt::format("cluster {} epoch ", record.lineage.cluster_id);
 }
 
 }  // namespace
-
-// The epoch that ends a lineage has no primary, so it stands for the one before. A successor may die before it has
-// written its own backup. If it has noted where its predecessor's log ended, it was not of version 1.
-std::vector<Epoch> EpochsWhoseBlocksCount(const pair::Record& record) {
-  std::vector<Epoch> epochs{{record.epoch.value - (record.reason == pair::Reason::kEnded ? 1 : 0)}};
-  while (record.epoch_ends.Of({epochs.back().value - 1})) epochs.push_back({epochs.back().value - 1});
-  return epochs;
-}
 
 Backups::Backups(const Config& config, EventLoop& loop, EventLog& log)
     : side_(config.node.pair.side),
@@ -49,8 +41,8 @@ bool Backups::KeepBlocks(const sctp::Blocks& blocks) {
   if (has_blocks_ || !reading_.record || reading_.record->primary.side != side_) return true;
   Bytes bytes;
   Encoder{bytes}(blocks);
-  const std::string text = HeadOfBlockBackup(*reading_.record, reading_.record->epoch) +
-                           absl::Base64Escape(std::string(bytes.begin(), bytes.end()));
+  const std::string text = fmt::format("{}{}: {}", HeadOfBlockBackup(*reading_.record), reading_.record->epoch.value,
+                                       absl::Base64Escape(std::string(bytes.begin(), bytes.end())));
   BackupSlot& slot = blocks_[Index(side_)];
   has_blocks_ = slot.text() != nullptr && *slot.text() == text;
   return Keep(slot, text, "the blocks");
@@ -78,11 +70,8 @@ sctp::Blocks Backups::RecallBlocks() {
     slot.Watch(now_, *arbiter_);
     absl::string_view text = slot.text() != nullptr ? absl::string_view(*slot.text()) : "";
     std::string bytes;
-    const auto is_of = [&](Epoch epoch) {
-      return absl::ConsumePrefix(&text, HeadOfBlockBackup(*reading_.record, epoch));
-    };
-    if (std::ranges::none_of(EpochsWhoseBlocksCount(*reading_.record), is_of) || !absl::Base64Unescape(text, &bytes))
-      continue;
+    if (!absl::ConsumePrefix(&text, HeadOfBlockBackup(*reading_.record))) continue;
+    if (!absl::Base64Unescape(text.substr(text.rfind(' ') + 1), &bytes)) continue;
     sctp::Blocks blocks;
     Decoder decoder(AsBytes(bytes));
     decoder(blocks);

@@ -6,13 +6,10 @@
 
 namespace hitless::host {
 
-std::vector<Epoch> EpochsWhoseBlocksCount(const pair::Record& record);
-
 // The operator's lasting commands are on the machines' disks. The arbiter keeps a backup of them, for a machine whose
 // disk has missed one or is new, and whose mate cannot tell it.
 //
-// Each side has a backup of the blocks, which only a primary writes. It counts only while no later primary
-// can have been of version 1, which lifts blocks without a trace. Each machine has one of its
+// Each side has a backup of the blocks, which only a primary writes. Each machine has one of its
 // maintenance, which counts only for a new disk.
 class Backups {
  public:

@@ -61,7 +61,7 @@ class MailboxCommands {
                         asked = BlocksIn(body)]() -> std::optional<std::pair<Blocks, std::vector<Bytes>>> {
           const mailbox::RetainedReads* const reads = daemon.gateway().node().server().RetainedOf(application);
           if (!reads) return std::nullopt;
-          Blocks rest{asked.after, std::min(asked.through, reads->last()), reads->moved(), reads->RunAtWork()};
+          Blocks rest = RestOf(asked, *reads);
           std::vector<Bytes> blocks = reads->List(rest.after, rest.through);
           return std::pair(rest, std::move(blocks));
         });
@@ -79,11 +79,9 @@ class MailboxCommands {
     return ChangeSafely(daemon_, [application, asked = BlocksIn(body)](node::Node& node) {
       mailbox::RetainedReads* const reads = node.server().RetainedOf(application);
       if (!reads) return NotServed();
-      Blocks rest{asked.after, std::min(asked.through, reads->last()), reads->moved(), reads->RunAtWork()};
+      Blocks rest = RestOf(asked, *reads);
       reads->Drop(rest.after, rest.through);
-      Body reply = BodyOf(rest);
-      reply["may_have_ended"] = reads->may_have_ended();
-      return AdminReply{.body = reply.dump()};
+      return AdminReply{.body = BodyOf(rest).dump()};
     });
   }
 
@@ -92,7 +90,8 @@ class MailboxCommands {
     Archive& archive = daemon_.archivist().archive();
     absl::Status status = archive.Drop(Now(), {body.at("application"), body.at("run_at_work")});
     const auto first = Archive::File::FirstOf(body.at("application"));  // What both disks had lost is missed no more.
-    if (status.ok() && body.value("has_moved_any", false) && !archive.Has(first)) status = archive.Add(Now(), first, {});
+    if (status.ok() && body.value("has_moved_any", false) && !archive.Has(first))
+      status = archive.Add(Now(), first, {});
     return status.ok() ? ReplyWith({}) : AdminReply::Error(409, std::string(status.message()));
   }
 
@@ -104,13 +103,18 @@ class MailboxCommands {
     });
   }
 
-  // Likewise, and perhaps {"association": ID}
+  // Likewise, and perhaps {"association": ID, "force": BOOLEAN}
   AdminReply Feed(const Body& body) {
     const AssociationId successor{body.value("association", uint64_t{0})};
-    return Change(body, [successor, names = body.at("names").get<std::vector<std::string>>()](Target target) {
+    const bool force = body.value("force", false);
+    return Change(body, [successor, force, names = body.at("names").get<std::vector<std::string>>()](Target target) {
+      mailbox::RetainedReads& reads = *target.server.RetainedOf(target.application);
+      if (force) reads.NoteEnded(reads.PausedOwners());  // by the operator's word
+      const bool has_paused_reader = !reads.PausedOwners().empty();
       Objections objections;
       for (const std::string& name : names) {
-        if (auto objection = target.queue.FeedBack(name, successor)) objections.push_back(*std::move(objection));
+        if (auto objection = target.queue.FeedBack(name, successor, has_paused_reader))
+          objections.push_back(*std::move(objection));
       }
       return objections;
     });
@@ -166,16 +170,28 @@ class MailboxCommands {
     mailbox::DeliveryNumber through;
     uint64_t moved = 0;
     uint32_t run_at_work = 0;
+    bool may_have_ended = false;  // that run
+    bool has_paused_reader = false;
   };
 
   static Blocks BlocksIn(const Body& body) {
     return {{body.at("after").get<uint64_t>()}, {body.at("through").get<uint64_t>()}};
+  }
+  static Blocks RestOf(Blocks asked, const mailbox::RetainedReads& reads) {
+    return {asked.after,
+            std::min(asked.through, reads.last()),
+            reads.moved(),
+            reads.RunAtWork(),
+            reads.may_have_ended(),
+            !reads.PausedOwners().empty()};
   }
   static Body BodyOf(Blocks rest) {
     return {{"after", rest.after.value},
             {"through", rest.through.value},
             {"moved", rest.moved},
             {"run_at_work", rest.run_at_work},
+            {"may_have_ended", rest.may_have_ended},
+            {"has_paused_reader", rest.has_paused_reader},
             {"blocks", Body::array()}};
   }
   static AdminReply NotServed() { return AdminReply::Error(409, "this node is not the primary"); }

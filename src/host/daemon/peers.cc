@@ -75,19 +75,6 @@ AdminReply GiveOnLoop(Daemon& daemon, sctp::Directive directive, Target target) 
   return refusal ? AdminReply::Error(409, *refusal) : AdminReply{.body = JsonOf(whom).dump()};
 }
 
-// The standby has said, in a signed command, that it knows more of the blocks. Version 2.0.0 cannot sign its list of
-// them. But as the primary it puts them in the log.
-void LetMateApplyItsBlocks(Daemon& daemon) {
-  const std::optional<std::string> outcome = daemon.OnLoop([&daemon] {
-    const std::optional<std::string> refusal = daemon.gateway().node().Switchover(Now());
-    return refusal ? "They wait for a switchover, but " + *refusal : "Switching over, so that they take effect";
-  });
-  if (!outcome) return;
-  daemon.log().Write(
-      Severity::kWarning, "blocks_unsigned",
-      fmt::format("The standby has later blocks than this node, and has not signed them. {}.", *outcome));
-}
-
 }  // namespace
 
 PeerList PeerList::Of(Daemon& daemon) {
@@ -173,7 +160,6 @@ AdminReply FetchBlocks(Daemon& daemon) {
       AdminClient::Remote(*config, config->mate()).Command("/blocks", Json{{"nonce", nonce}}.dump());
   const absl::StatusOr<sctp::Blocks> blocks =
       text.ok() ? VerifiedBlocks(*text, config->accepted_keys(), nonce) : text.status();
-  if (absl::IsUnauthenticated(blocks.status())) LetMateApplyItsBlocks(daemon);
   if (!blocks.ok()) return AdminReply::Error(409, std::string(blocks.status().message()));
   daemon.OnLoop([&daemon, blocks = *blocks] { return daemon.LearnBlocks(blocks); });
   return {.body = "{}"};

@@ -13,10 +13,14 @@ namespace hitless::host {
 namespace {
 
 constexpr std::string_view kArchiveDraft = "draft-";
+// Version 2.0.1 removes them as drafts. Otherwise it would leave those of the files that it releases.
+constexpr std::string_view kArchiveMarker = "draft-had-";
 
 std::string ArchiveNameOf(const Archive::File& file) {
   return fmt::format("{}-{}-{}-{}-{}", file.serial, file.run.number, file.last_second, file.size, file.run.application);
 }
+
+std::string MarkerOf(const Archive::File& file) { return std::string(kArchiveMarker) + ArchiveNameOf(file); }
 
 std::optional<Archive::File> ArchiveFileNamed(const std::string& name) {
   constexpr int kNumbers = 4;
@@ -61,9 +65,15 @@ std::vector<Archive::File> Archive::DecodeFiles(ByteView encoded) {
 bool Archive::Open(Instant now) {
   const std::optional<std::vector<std::string>> names = folder_.List();
   if (!names) return false;
-  for (const std::string& name : *names) {
-    if (name.starts_with(kArchiveDraft)) folder_.Remove(name);
-    const std::optional<File> file = ArchiveFileNamed(name);
+  const std::set<std::string> present(names->begin(), names->end());
+  for (const std::string& name : present) {
+    const bool is_marker = name.starts_with(kArchiveMarker);
+    if (!is_marker && name.starts_with(kArchiveDraft)) folder_.Remove(name);
+    const std::optional<File> file = ArchiveFileNamed(is_marker ? name.substr(kArchiveMarker.size()) : name);
+    if (file && !file->is_first()) {
+      const std::string other = is_marker ? ArchiveNameOf(*file) : MarkerOf(*file);
+      if (!present.contains(other)) folder_.Append(other, {});
+    }
     const std::lock_guard lock(mutex_);
     if (!file || !files_.insert(*file).second) continue;
     bytes_ += file->size;
@@ -97,10 +107,12 @@ absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
     folder_.Remove(draft);
     return absl::UnavailableError(*error);
   }
-  const bool is_damaged = !Unpack(file, contents).is_whole;
+  if (!file.is_first()) folder_.Append(MarkerOf(file), {});  // If that fails, the next start makes it.
+  const Blocks blocks = Unpack(file, contents);
+  NoteRing(file, blocks);
   const std::lock_guard lock(mutex_);
   if (files_.insert(file).second) bytes_ += file.size;
-  NoteChecked(file, is_damaged);
+  NoteChecked(file, /*is_damaged=*/!blocks.is_whole);
   runs_[file.run].heard_of = now;
   ++edition_;
   return absl::OkStatus();
@@ -108,9 +120,10 @@ absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
 
 std::optional<Bytes> Archive::Read(const File& file) {
   std::optional<Bytes> contents = Has(file) ? folder_.Read(ArchiveNameOf(file), 0, file.size) : std::nullopt;
-  const bool is_whole = contents && Unpack(file, *contents).is_whole;
+  const Blocks blocks = contents ? Unpack(file, *contents) : Blocks{};
+  NoteRing(file, blocks);
   const std::lock_guard lock(mutex_);
-  NoteChecked(file, /*is_damaged=*/!is_whole && files_.contains(file) && !IsReleased(file));
+  NoteChecked(file, /*is_damaged=*/!blocks.is_whole && files_.contains(file) && !IsReleased(file));
   return contents;
 }
 
@@ -128,6 +141,15 @@ bool Archive::CheckNext() {
   return !unchecked_.empty();
 }
 
+// A ring's bytes may grow during its run, and never shrink.
+void Archive::NoteRing(const File& file, const Blocks& blocks) {
+  const auto notes = blocks.intact.empty() ? std::nullopt : mailbox::RetainedBlock(blocks.intact.back()).notes;
+  if (!notes) return;
+  const std::lock_guard lock(mutex_);
+  std::optional<mailbox::RingSize>& ring = runs_[file.run].ring;
+  if (!ring || ring->bytes < notes->ring.bytes) ring = notes->ring;
+}
+
 void Archive::NoteChecked(const File& file, bool is_damaged) {
   const bool was_last = unchecked_.erase(file) != 0 && unchecked_.empty();
   const bool has_changed = is_damaged ? damaged_.insert(file).second : damaged_.erase(file) != 0;
@@ -140,14 +162,16 @@ absl::Status Archive::Apply(Instant now, std::span<const Release> releases) {
   for (const Release& release : releases) {
     const auto run = runs_.find(release.run);
     if (run == runs_.end() || run->second.released_before >= release.before) continue;
-    run->second = {now, release.before};
+    run->second.heard_of = now;
+    run->second.released_before = release.before;
     ++edition_;
   }
   std::ranges::copy_if(files_, std::back_inserter(released), [&](const File& file) { return IsReleased(file); });
   absl::Status status;
   for (const File& file : released) {
     lock.unlock();
-    const spool::Folder::Error error = folder_.Remove(ArchiveNameOf(file));
+    spool::Folder::Error error = folder_.Remove(MarkerOf(file));
+    if (!error) error = folder_.Remove(ArchiveNameOf(file));
     lock.lock();
     if (error) status.Update(absl::UnavailableError(*error));
     if (!error && files_.erase(file) != 0) bytes_ -= file.size;
@@ -171,6 +195,32 @@ absl::Status Archive::ReleaseFiles(Instant now, const auto& is_meant) {
 
 absl::Status Archive::Drop(Instant now, const Run& spared) {
   return ReleaseFiles(now, [&](const Run& run) { return run.application == spared.application && run != spared; });
+}
+
+// The room is short well before the files count as filling it, so a ring alone raises no alert.
+absl::Status Archive::Trim(Instant now, size_t wal_room) {
+  constexpr size_t kFreeForEachByte = 4, kLeastFree = 16 * kMiB;
+  size_t free = folder_.Room().value_or(SIZE_MAX / 2);
+  std::unique_lock lock(mutex_);
+  std::map<Run, uint32_t> last_seconds;
+  std::map<std::string, size_t> later_bytes;  // by application
+  for (const File& file : files_) {
+    last_seconds[file.run] = std::max(last_seconds[file.run], file.last_second);
+    later_bytes[file.run.application] += file.size;
+  }
+  std::vector<Release> releases;
+  size_t bytes = bytes_;
+  for (const File& file : files_) {
+    const size_t later = later_bytes[file.run.application] -= file.size;
+    const std::optional<mailbox::RingSize>& ring = runs_[file.run].ring;
+    if (!ring || ring->Needs(file.last_second, last_seconds[file.run])) continue;
+    if (later < ring->bytes && free >= std::max(kFreeForEachByte * bytes, wal_room + kLeastFree)) continue;
+    releases.push_back({file.run, file.last_second + 1});
+    bytes -= file.size;
+    free += file.size;
+  }
+  lock.unlock();
+  return releases.empty() ? absl::OkStatus() : Apply(now, releases);
 }
 
 // A release is remembered for as long again, so that the mate does not bring those files back.

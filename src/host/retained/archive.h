@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "host/system/mutex.h"
+#include "mailbox/retained_block.h"
 #include "spool/folder.h"
 
 namespace hitless::host {
@@ -22,7 +23,8 @@ namespace hitless::host {
 // new disk that has it has had all the others too.
 //
 // A name proves no contents. A file that was found in the folder is *unchecked* until it has been read, and each
-// reading decides anew whether it is *damaged*. A damaged file stays, since the rest of it may be the last copy.
+// reading decides anew whether it is *damaged*. A damaged file stays, since the rest of it may be the last copy. An
+// empty *marker* stands beside each file, so one that has gone from the folder counts as damaged too.
 class Archive {
  public:
   struct Run {
@@ -81,7 +83,9 @@ class Archive {
 
   absl::Status Apply(Instant now, std::span<const Release> releases);
   absl::Status Drop(Instant now, const Run& spared);  // the other runs of that application
-  void Expire(Instant now);                           // the runs that have not been at work for the stated time
+  // Releases the oldest files that their runs do not need, while they are beyond the ring or the room is short.
+  absl::Status Trim(Instant now, size_t wal_room);
+  void Expire(Instant now);  // the runs that have not been at work for the stated time
 
   // These do not wait for the disk.
   void NoteAtWork(Instant now, std::span<const Run> runs);
@@ -101,9 +105,11 @@ class Archive {
   struct Standing {
     Instant heard_of;  // at work, or with a new file or release
     uint32_t released_before = 0;
+    std::optional<mailbox::RingSize> ring;  // once a file of it has been read; version 2.0.1 states none
   };
 
   bool IsReleased(const File& file) const;
+  void NoteRing(const File& file, const Blocks& blocks);
   void NoteChecked(const File& file, bool is_damaged);
   absl::Status ReleaseFiles(Instant now, const auto& is_meant);
 

@@ -187,6 +187,7 @@ void Archivist::Tidy() {
   archive_.Expect(Now(), seen.sole_files.value_or(std::vector<Archive::File>()));
   archive_.NoteAtWork(Now(), RunsOf(seen.at_work));
   Warn(archive_.Apply(Now(), seen.at_work));
+  Warn(archive_.Trim(Now(), seen.wal_room));
   archive_.Expire(Now());
   if (seen.sole_files) ReviseSoleFiles(*seen.sole_files);
   has_files_ = !archive_.empty();
@@ -224,9 +225,10 @@ void Archivist::Check() {
   bool has_unchecked = archive_.CheckNext();
   while (has_unchecked && Now() < began + kArchiveStep) has_unchecked = archive_.CheckNext();
   if (const size_t damaged = archive_.CountDamaged(); std::exchange(damaged_, damaged) == 0 && damaged != 0) {
-    log_.Write(Severity::kWarning, "retained_reads_damaged",
-               "A file of retained reads on this disk is damaged or cannot be read. It is fetched again if the mate "
-               "has a sound copy.");
+    log_.Write(
+        Severity::kWarning, "retained_reads_damaged",
+        "A file of retained reads on this disk is damaged, missing or unreadable. It is fetched again if the mate "
+        "has a sound copy.");
   }
   check_at_ = Now() + (has_unchecked ? Now() - began : kIdleArchiveStep);
 }

@@ -114,7 +114,7 @@ absl::Status Courier::Connect(const Pair& pair, const SocketAddress& address) {
     const TlsSession::Progress progress = line.session->Handshake();
     if (progress == TlsSession::Progress::kDone) return absl::OkStatus();
     if (progress == TlsSession::Progress::kFailed)
-      return absl::UnavailableError(line.session->failure() + "; it may have another key, or run version 1");
+      return absl::UnavailableError(line.session->failure() + "; it may have another key");
     if (absl::Status status = Await(POLLIN, kReplyTimeout); !status.ok()) return status;
   }
 }

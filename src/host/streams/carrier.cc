@@ -4,15 +4,15 @@
 #include <sys/socket.h>
 
 namespace hitless::host {
-namespace {
 
-bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
-
-}  // namespace
+bool SocketCarrier::HasFailed() {
+  if (errno == ETIMEDOUT || errno == EHOSTUNREACH || errno == ENETUNREACH) has_timed_out_ = true;
+  return errno != EAGAIN && errno != EINTR;
+}
 
 Carrier::Received SocketCarrier::Receive(std::span<uint8_t> space) {
   const ssize_t size = socket_.Receive(space.data(), space.size());
-  if (size <= 0) return {.ended = size == 0 || !WouldBlock()};
+  if (size <= 0) return {.ended = size == 0 || HasFailed()};
   return {.bytes = space.first(static_cast<size_t>(size)), .drained = size < std::ssize(space)};
 }
 
@@ -24,7 +24,7 @@ size_t SocketCarrier::Unread() const {
 std::optional<size_t> SocketCarrier::Send(std::span<iovec> parts) {
   const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const ssize_t written = parts.empty() ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  if (written < 0 && !WouldBlock()) return std::nullopt;
+  if (written < 0 && HasFailed()) return std::nullopt;
   return static_cast<size_t>(std::max<ssize_t>(written, 0));
 }
 

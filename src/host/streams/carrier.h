@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <atomic>
 #include <optional>
 
 #include "base/bytes.h"
@@ -31,6 +32,9 @@ class Carrier {
   // Readable when there is something to receive.
   virtual int descriptor() const = 0;
 
+  // It has ended without a word from the other end, which may only be paused or cut off.
+  virtual bool has_timed_out() const { return false; }
+
   // The rest is for a carrier that does in this process what TCP does in the kernel.
 
   // If so, its descriptor is always writable, and it must be told to Send after each Receive and at its deadline.
@@ -54,8 +58,12 @@ class SocketCarrier final : public Carrier {
   std::optional<size_t> Send(std::span<iovec> parts) override;
   void ShutDown() override;
   int descriptor() const override { return socket_.get(); }
+  bool has_timed_out() const override { return has_timed_out_; }
 
  private:
+  bool HasFailed();  // after a call that has set errno
+
+  std::atomic<bool> has_timed_out_ = false;
   GuardedSocket socket_;
 };
 

@@ -255,7 +255,7 @@ void Connections::OnReady(ConnectionId id) {
     taken += size;
     Count(*connection, size);
     ListForFlush(id, *connection);
-    if (stream.ended()) return Drop(id);
+    if (stream.ended()) return Drop(id, stream.carrier().has_timed_out() ? &Observer::OnHungUp : &Observer::OnClosed);
     if (!stream.drained() && MayReadOn(connection->party)) continue;
     if (stream.holds_unread()) Recall(id, *connection);
     return connection->queue_delay.Note(Now(), taken, stream.Unread());

@@ -16,7 +16,6 @@ class Replica : public Recorder, public sctp::Recorder {
   void Record(const Fact& fact) override;
   void Record(const sctp::Fact& fact) override;
   size_t unreplicated_commits() const override { return unreplicated; }
-  bool takes_new_facts() const override { return !has_old_follower; }
   void Replay(ByteView facts);
 
   AssociationId Open(const std::string& application = "app", uint32_t send_buffer = 2 * kMiB,
@@ -32,7 +31,6 @@ class Replica : public Recorder, public sctp::Recorder {
   sctp::Store associations{mailboxes};
   Bytes log;
   size_t unreplicated = 0;
-  bool has_old_follower = false;
   bool rejects_commits = false;
   bool may_miscount = false;
 };

@@ -57,8 +57,13 @@ byte revealed, made;
 #define Stop(n) role[n] = joining; incarnation[n] = 0; Clear(mem[n]); EndChain(n)
 #define Write(n, other, through) note[n].self = incarnation[n]; note[n].mate = other; note[n].stamp = through
 
+#ifdef DEFECT_UNCOVERED_WAL_COUNTS
+#define IsCovered(n) true
+#else
+#define IsCovered(n) covered[n]
+#endif
 #define OnADisk (Stamp(disk[P]) == Stamp(mem[P]) || gating && Stamp(disk[M]) == Stamp(mem[P]) || \
-                 filling[P] && covered[P] && part_reach[P] == Stamp(mem[P]))
+                 filling[P] && IsCovered(P) && part_reach[P] == Stamp(mem[P]))
 
 /* The rule. */
 #ifdef DEFECT_NO_NOTE_IS_NEEDED
@@ -71,7 +76,7 @@ byte revealed, made;
 #else
 #define WasAlone (note[P].mate == 0)
 #endif
-#ifdef DEFECT_A_DISK_SPEAKS_FOR_THE_MATE
+#ifdef WITHOUT_ResumptionNeedsBothNotes
 #define MateLeftANote (role[M] == joining && disk[M].epoch != 0 && disk[M].epoch <= epoch)
 #else
 #define MateLeftANote (role[M] == joining && note[M].self == note[P].mate)

@@ -103,7 +103,7 @@ inline Knock() {
   history[latest].knocked = true
 }
 
-#ifdef WITHOUT_OnlyTheNamedWalIsResumed
+#ifdef DEFECT_ANY_WAL_IS_RESUMED
 #define HasNamedWal (disk[me].lineage == known.lineage)
 #else
 #define HasNamedWal (disk[me].wal == known.wal)

@@ -22,3 +22,8 @@
 | `Pair.NodeThatIsBackInAClusterWhichItGaveUpLearnsFromItsStandby` | A primary that slept for 45 s revives its lineage when its old store returns. Its mate then learns from it. | The primary is parted from its mate instead, and keeps its own store. The rest is the same. | The first step was the bug that `LongSilentMember.*` forbids. The test now also asserts that the first lineage is back. |
 | The simulator's `RestartBothAtOnce`, and the counts that `sim.keeps_every_sack_on_one_of_two_disks` must reach | Both logs are resumed, within 7 s of a power cut or 3 s of a crash. | After a crash, the same. After a power cut a new lineage serves within 3 s and two knocks, which is 6 s by default. | The ledger still judges every letter. |
 | The simulator's excuse "won a comparison", which `sim.notices_rollbacks` had to reach | A put-back log could be served, and then excused repeats and losses. | No primary ever serves a copy that lacks what was revealed. | The excuse is gone. |
+| `tests/model/disks.pml`, and its nine tests | No stale log wins a comparison, and some disk has all that was revealed. | Deleted. `notes.pml` has the second property, and now also catches `UNCOVERED_WAL_COUNTS`. | No logs are compared. `notes.pml` lets either disk count at any time, which is more than the gateway does. |
+| `model.needs_OnlyTheNamedWalIsResumed` and `catches_a_disk_speaks_for_the_mate`, now `catches_any_wal_is_resumed` and `needs_ResumptionNeedsBothNotes` | The model fails with that defect. | The same. | Only the names changed, with the rules that the gateway asserts. |
+| Nineteen mutants of the comparison, probation, the witness mark and 1.0.0's resumption | Some test kills each. | Deleted with their code. `wal-is-resumed-by-any-store` now strikes the note's home. | `long-silent-member-trusts-the-arbiter` and `manifest-is-not-read` are new. |
+| `RecycledFile.*` and `WalTest.TwoWalsInOneFolderAreRefusedAndLeftAlone` | The same as now. | The same. | Their setup removes the manifest, where it removed a mark or needed none. |
+| `has_hole` in `tests/promises/faults/wal_copies.py` | A copy has a hole if a marked file lacks its parity. | The same for a file that the manifest names, or if that is absent. | It reads the evidence that replaced the marks. |

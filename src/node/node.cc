@@ -24,7 +24,9 @@ void Node::Recover(uint64_t segment, ByteView piece, std::optional<uint64_t> wri
 
 void Node::OnSegmentRevoked() { std::get<Joining>(work_).recovery->OnRevoked(); }
 
-void Node::OnSegmentUnreadable(bool has_end) { std::get<Joining>(work_).recovery->OnUnreadable(has_end); }
+void Node::OnSegmentUnreadable(bool has_end, const replication::WalName& listed) {
+  std::get<Joining>(work_).recovery->OnUnreadable(has_end, listed);
+}
 
 // A node writes to the WAL of a new lineage only once it has given up the old one. So all but the last have ended.
 void Node::FinishRecovery(Joining& joining) {

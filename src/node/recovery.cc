@@ -75,6 +75,8 @@ void Recovery::TakeBehindFlaw(const replication::WalBatch& batch) {
 // What is intact behind a torn write may have been confirmed too, if the tear is really damage to the last sync.
 void Recovery::EndSalvage(bool is_corrupt) {
   BeginSalvage();
+  if (listed_.lineage != Lineage{}) behind_flaw_.lineage = listed_.lineage;
+  behind_flaw_.epoch = std::max(behind_flaw_.epoch, std::exchange(listed_, {}).epoch);
   const Lineage& named = behind_flaw_.lineage;
   if (!latest_ || (!has_header_ && named != Lineage{} && named != latest_->remains.lineage)) {
     PassOverUnreliedOn();

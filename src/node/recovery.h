@@ -31,7 +31,9 @@ class Recovery {
 
   void Read(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as = {});
   // What is missing of this segment may have been confirmed. With `has_end`, its last bytes are known to be there.
-  void OnUnreadable(bool has_end = false) {
+  // `listed` is what the host has noted of it elsewhere, since nothing of it may be left.
+  void OnUnreadable(bool has_end = false, const replication::WalName& listed = {}) {
+    listed_ = listed;
     misfit_ = true;
     may_lack_end_ = !has_end;
   }
@@ -64,6 +66,7 @@ class Recovery {
   std::optional<Salvage> salvage_;             // likewise
   replication::WalName behind_flaw_;           // what the batches there say of it
   std::optional<uint64_t> index_behind_flaw_;  // of the last of them
+  replication::WalName listed_;
   bool may_lack_end_ = false;
   std::optional<replication::SegmentReader> reader_;
   std::optional<Found> latest_;

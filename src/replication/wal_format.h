@@ -91,6 +91,7 @@ struct WalAppend {
   Bytes tail;
   std::optional<size_t> checked_from;  // where in `head` the fields begin, of a record that lacks its checksum
   bool is_sole = false;                // No other disk counts for it.
+  WalName name;                        // for the host's manifest
 };
 
 // Returns nothing if the record is damaged.

@@ -135,7 +135,7 @@ class WalTest : public testing::Test {
     const auto take = [&](SegmentNumbers numbers, ByteView piece) {
       found[numbers.segment].append(piece.begin(), piece.end());
     };
-    const auto on_unreadable = [&](bool) { found.rbegin()->second.insert(0, "unreadable "); };
+    const auto on_unreadable = [&](auto...) { found.rbegin()->second.insert(0, "unreadable "); };
     const auto on_revoked = [&] { found.rbegin()->second.insert(0, "revoked "); };
     EXPECT_TRUE(wal.Recover(take, on_unreadable, on_revoked).ok());
     for (auto& [segment, bytes] : found) bytes.erase(bytes.find_last_not_of('\0') + 1);
@@ -234,7 +234,7 @@ TEST_F(RevokedSegment, IsRecoveredThoughTheFilesHaveLostTheirModes) {
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
   Wal wal(folder_.path(), log_, {});
-  EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](SegmentNumbers, ByteView) {}, [](bool) {})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](SegmentNumbers, ByteView) {}, [](auto...) {})));
   EXPECT_TRUE(std::filesystem::exists(folder_.path() / "00000000000000000007.journal"));
 }
 
@@ -279,7 +279,7 @@ TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
     node::Recovery recovery(log_);
     Wal wal(folder_.path(), log_, {});
     EXPECT_TRUE(wal.Recover([&](SegmentNumbers numbers, ByteView piece) { recovery.Read(numbers.segment, piece); },
-                            [&](bool has_end) { recovery.OnUnreadable(has_end); })
+                            [&](bool has_end, auto) { recovery.OnUnreadable(has_end); })
                     .ok());
     return recovery.Finish().at(0).remains.sound;
   };
@@ -380,10 +380,11 @@ TEST_F(WalTest, TwoWalsInOneFolderAreRefusedAndLeftAlone) {
   Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
   const std::filesystem::path first = FileOf(1), aside = folder_.path() / "aside";
   std::filesystem::rename(first, aside);
+  std::filesystem::remove(ManifestPath(folder_.path()));
   Live([](Wal& wal) { wal.Append(1, AsAppend("b"), 2); });
   std::filesystem::rename(aside, first);
-  EXPECT_TRUE(
-      absl::IsFailedPrecondition(Wal(folder_.path(), log_, {}).Recover([](SegmentNumbers, ByteView) {}, [](bool) {})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(
+      Wal(folder_.path(), log_, {}).Recover([](SegmentNumbers, ByteView) {}, [](auto...) {})));
   EXPECT_TRUE(std::filesystem::remove(first));
   EXPECT_EQ(Live(), (Contents{{1, "b"}}));
 }
@@ -458,7 +459,7 @@ TEST_F(WalTest, LineageThatWasWrittenAfterARollbackIsTheOneToResume) {
     const auto take = [&](SegmentNumbers numbers, ByteView piece) {
       recovery.Read(numbers.segment, piece, numbers.written_as);
     };
-    ASSERT_TRUE(wal.Recover(take, [](bool) {}).ok());
+    ASSERT_TRUE(wal.Recover(take, [](auto...) {}).ok());
     const std::vector<node::Recovery::Found> found = recovery.Finish();
     ASSERT_EQ(found.size(), 2);
     EXPECT_EQ(found.back().remains.epoch, Epoch{5});
@@ -551,6 +552,60 @@ TEST_F(WalTest, FileThatHasLostItsEndDoesNotPassForATornWrite) {
   }
 }
 
+// Two segments of one and three files. Each file of the folder, in turn, is missing, empty or cut short.
+TEST_F(WalTest, AnyFileThatIsMissingEmptyOrCutShortCostsNothingOrIsReported) {
+  const Contents written{{1, Noise(5000, 1)}, {2, Noise(9 * kMiB, 2)}};
+  Live([&](Wal& wal) {
+    for (const auto& [segment, bytes] : written) AppendAndWait(wal, segment, bytes);
+  });
+  RemoveUnusedWalFiles(folder_.path());
+  std::map<std::filesystem::path, std::string> files;
+  for (const auto& entry : std::filesystem::directory_iterator(folder_.path())) files[entry] = Load(entry);
+  ASSERT_GE(files.size(), 5U);
+  for (const auto& [victim, whole] : files) {
+    for (const int percent : {-1, 0, 1, 50}) {
+      for (const auto& entry : std::filesystem::directory_iterator(folder_.path())) std::filesystem::remove(entry);
+      for (const auto& [path, bytes] : files) {
+        if (path != victim) std::ofstream(path) << bytes;
+      }
+      if (percent >= 0) std::ofstream(victim) << whole.substr(0, whole.size() * percent / 100);
+      for (int start = 0; start < 2; ++start) {
+        Contents found = Live();
+        for (const auto& [segment, bytes] : written) {
+          const bool is_reported = found[segment].starts_with("unreadable ");
+          EXPECT_TRUE(found[segment] == bytes || is_reported) << victim << ", " << percent << "%, segment " << segment;
+          EXPECT_FALSE(is_reported && victim == ManifestPath(folder_.path()));
+        }
+      }
+    }
+  }
+}
+
+TEST_F(WalTest, ThatHasLostEveryFileStillNamesItsLineage) {
+  const Lineage lineage{7, {3}, {11, 12}};
+  Live([&](Wal& wal) { wal.Append(4, {.head = Bytes(10, 1), .name = {1, lineage, {5}}}, 1); });
+  std::filesystem::remove(FileOf(4));
+  node::Recovery recovery(log_, {"echo"});
+  const auto take = [&](SegmentNumbers numbers, ByteView piece) { recovery.Read(numbers.segment, piece); };
+  const auto on_unreadable = std::bind_front(&node::Recovery::OnUnreadable, &recovery);
+  ASSERT_TRUE(Wal(folder_.path(), log_, {}).Recover(take, on_unreadable).ok());
+  const std::vector<node::Recovery::Found> found = recovery.Finish();
+  ASSERT_EQ(found.size(), 1U);
+  EXPECT_TRUE(found[0].damaged);
+  ASSERT_EQ(found[0].salvaged.size(), 1U);
+  EXPECT_EQ(found[0].salvaged[0]->lineage.id, lineage.id);
+  EXPECT_EQ(found[0].salvaged[0]->epoch, Epoch{5});
+  EXPECT_EQ(found[0].salvaged[0]->loss_ends_at, std::nullopt);
+}
+
+TEST_F(WalTest, FileThatItsProcessHadNoTimeToListIsListedByTheNext) {
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  std::filesystem::remove(ManifestPath(folder_.path()));
+  ASSERT_EQ(Live(), (Contents{{1, "a"}}));
+  std::filesystem::remove(FileOf(1));
+  EXPECT_EQ(Live(), (Contents{{1, "unreadable "}}));
+}
+
 TEST_F(WalTest, RemovalThatHasFailedIsTriedAgain) {
   Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
   const std::filesystem::path obstacle = folder_.Write(kDamagedWalFolder, "");
@@ -570,7 +625,7 @@ TEST_F(LongSegment, IsWholeOrGoneAfterACrashInItsRemoval) {
     if (child == 0) {
       Wal wal(folder_.path(), log_, {});
       RemoveUnusedWalFiles(folder_.path());
-      wal.Recover([](SegmentNumbers, ByteView) {}, [](bool) {}).IgnoreError();
+      wal.Recover([](SegmentNumbers, ByteView) {}, [](auto...) {}).IgnoreError();
       steps_until_crash = steps;
       wal.Remove(0, 2);
       wal.~Wal();
@@ -601,9 +656,9 @@ class RecycledFile : public WalTest {
     after_ = Load(path_);
   }
 
-  // The power cut has kept the parity back too, and so has come before the mark.
+  // The power cut has kept the parity back too, and so has come before the manifest had the file.
   Contents RecoverFrom(const std::string& file) {
-    std::filesystem::remove(SyncedMarkPath(path_));
+    std::filesystem::remove(ManifestPath(folder_.path()));
     std::ofstream(path_, std::ios::in) << file.substr(0, kParity) << before_.substr(kParity);
     return Live();
   }

@@ -83,7 +83,8 @@ absl::Status Gateway::Start() {
   }
   absl::Status status = wal_.Recover(
       [this](SegmentNumbers numbers, ByteView piece) { node_.Recover(numbers.segment, piece, numbers.written_as); },
-      [this](bool has_end) { node_.OnSegmentUnreadable(has_end); }, [this] { node_.OnSegmentRevoked(); });
+      [this](bool has_end, const replication::WalName& listed) { node_.OnSegmentUnreadable(has_end, listed); },
+      [this] { node_.OnSegmentRevoked(); });
   node_.OnDiskMeasured(FreeRoom(state_dir_, wal_.reserve()), WalRoom(state_dir_));
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
   if (status.ok()) status = connections_.acceptor().Start(config_);

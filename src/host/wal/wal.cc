@@ -33,14 +33,15 @@ Wal::Wal(std::filesystem::path folder, EventLog& log, Reports reports)
       }) {}
 
 absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& take,
-                          const std::function<void(bool)>& on_unreadable, const std::function<void()>& on_revoked) {
+                          const std::function<void(bool, const replication::WalName&)>& on_unreadable,
+                          const std::function<void()>& on_revoked) {
   absl::StatusOr<WalFolder> found = WalFolder::Survey(folder_);
   if (!found.ok()) return found.status();
   segments_ = std::move(found->segments);
   unadopted_ = std::move(found->unadopted);
-  const auto report = [&](const absl::Status& failure, bool has_end = false) {
+  const auto report = [&](const absl::Status& failure, bool has_end = false, const replication::WalName& listed = {}) {
     log_.Write(Severity::kAlarm, "wal_unreadable", std::string(failure.message()));
-    on_unreadable(has_end);
+    on_unreadable(has_end, listed);
   };
   const absl::Status names = segments_.empty() ? absl::OkStatus() : SyncFolder(folder_);
   for (auto& [segment, files] : segments_) {
@@ -51,7 +52,10 @@ absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& t
     if (absl::IsFailedPrecondition(read)) return read;  // It may be sound, and to go on would remove it unread.
     read.Update(names);
     files.suspect = !read.ok();
-    if (files.suspect) report(read, has_end);
+    const replication::WalName name = files.listed ? files.listed->name : replication::WalName{};
+    if (files.suspect) report(read, has_end, name);
+    // The process may have died before it could list its last file, on which this one may build.
+    if (has_end) files.listed = {{segment, files.chain.rbegin()->first}, files.chain.rbegin()->second, name};
     if (files.IsRevoked()) on_revoked();
   }
   // A file that cannot tell its place may be the WAL's last. It counts as one more segment, and goes as they do.
@@ -63,6 +67,7 @@ absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& t
   }
   // An unused file may have stray sectors of a write that a power cut tore, so it too needs a new name.
   for (const std::filesystem::path& path : found->unused) keeper_.Push(Removal{{.chain = {{0, path}}}});
+  ListSegments().IgnoreError();  // The first append tries again.
   keeper_.Push(Recovered{segments_});
   Restock();
   return absl::OkStatus();
@@ -105,6 +110,7 @@ absl::Status Wal::AdoptPlainSegments() {
 // A file is synced before the next is begun. So the next is begun between two syncs if that can be, when it costs none.
 absl::Status Wal::Write(const replication::WalAppend& append) {
   absl::Status status;
+  name_ = append.name;
   if (append.is_sole) unsynced_copy_ = WalFile::Copy::kOnly;
   if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
     if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
@@ -151,10 +157,14 @@ void Wal::Perform(const Removing& removing) {
     if (!removing.is_retry) WarnOfRemoval(adopted);
     return put_off_.push_back({removing.first, removing.end, /*is_retry=*/true});
   }
+  std::vector<Removal> removals;
   for (; segment != segments_.end() && segment->first < removing.end; segment = segments_.erase(segment)) {
     if (current_ == segment->first) file_.reset();
-    keeper_.Push(Removal{std::move(segment->second), segment->first});
+    removals.push_back({std::move(segment->second), segment->first});
   }
+  // A disk that takes no write must still be freed, and the manifest must not then call these segments lost.
+  if (!ListSegments().ok() && RemoveFile(ManifestPath(folder_)).ok()) SyncFolder(folder_).IgnoreError();
+  for (Removal& removal : removals) keeper_.Push(std::move(removal));
 }
 
 void Wal::Perform(RetryingRemovals) {
@@ -185,11 +195,23 @@ void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
   if (const absl::Status synced = file_->Sync(unsynced_copy_); !synced.ok()) return Fail(synced);
   last_sync_ = LastSync::kNew;
-  for (FileBegun& begun : std::exchange(unsynced_files_, {}))
-    keeper_.Push(FileBegun{begun.segment, std::move(begun.path), unsynced_copy_});
+  if (!unsynced_files_.empty()) {
+    SegmentFiles& files = segments_.at(*current_);
+    files.listed = {{*current_, files.chain.rbegin()->first}, file_->path(), name_};
+    if (const absl::Status listed = ListSegments(); !listed.ok()) return Fail(listed);
+  }
+  for (FileBegun& begun : std::exchange(unsynced_files_, {})) keeper_.Push(std::move(begun));
   unsynced_copy_ = WalFile::Copy::kOneOfTwo;
   reports_.synced(std::exchange(unsynced_tickets_, {}));
   if (std::exchange(unsynced_bytes_, 0) < kSmallSync) GrowStock();
+}
+
+absl::Status Wal::ListSegments() const {
+  std::vector<ManifestEntry> entries;
+  for (const auto& [segment, files] : segments_) {
+    if (files.listed) entries.push_back(*files.listed);
+  }
+  return WriteManifest(folder_, entries);
 }
 
 void Wal::Fail(const absl::Status& why) {
@@ -209,13 +231,6 @@ void Wal::AsKeeper(const Removal& removal) {
   if (removed.ok()) return;
   WarnOfRemoval(removed);
   unfinished_.push_back(removal);
-}
-
-// No commit waits for the mark. Beside a second disk, the file system may take its own time over it.
-void Wal::AsKeeper(const FileBegun& begun) {
-  written_[begun.segment].push_back(begun.path);
-  const FileDescriptor mark(open(SyncedMarkPath(begun.path).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  if (mark.valid() && begun.copy == WalFile::Copy::kOnly) SyncFolder(folder_).IgnoreError();
 }
 
 void Wal::AsKeeper(SyncingRemovals syncing) {

@@ -34,9 +34,11 @@ class Wal {
   // Hands over what an earlier process left, in order; zeros may follow a segment's last append. `on_unreadable`
   // follows the pieces of a segment that could not be read to its end, or whose sync has reported an error. That one
   // would otherwise pass for one that a crash had cut short. With `has_end`, its last bytes are known to be there.
+  // A segment that the manifest names is handed over even if nothing is left of it.
   absl::Status Recover(
       const std::function<void(SegmentNumbers numbers, ByteView piece)>& take,
-      const std::function<void(bool has_end)>& on_unreadable, const std::function<void()>& on_revoked = [] {});
+      const std::function<void(bool has_end, const replication::WalName& listed)>& on_unreadable,
+      const std::function<void()>& on_revoked = [] {});
 
   void Append(uint64_t segment, replication::WalAppend append, uint64_t ticket);
   // Fits the stock of files to the free room, and to the room that a backlog will need. Call it now and then.
@@ -85,7 +87,6 @@ class Wal {
   struct FileBegun {
     uint64_t segment;
     std::filesystem::path path;
-    WalFile::Copy copy = WalFile::Copy::kOnly;
   };
   struct Restocking {
     bool stopping;
@@ -105,10 +106,11 @@ class Wal {
   absl::Status WritePiece(ByteView bytes);
   absl::Status BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock);
   void Sync();
+  absl::Status ListSegments() const;
   void Fail(const absl::Status& why);
 
   void AsKeeper(const Removal& removal);
-  void AsKeeper(const FileBegun& begun);
+  void AsKeeper(const FileBegun& begun) { written_[begun.segment].push_back(begun.path); }
   void LookForLostFiles();
   void AsKeeper(const Recovered& recovered) { recovered_ = recovered.segments; }
   void AsKeeper(SyncingRemovals syncing);
@@ -134,6 +136,7 @@ class Wal {
   std::optional<WalFile> file_;  // nothing once the current segment has failed
   std::vector<uint64_t> unsynced_tickets_;
   size_t unsynced_bytes_ = 0;
+  replication::WalName name_;  // of the last append
   WalFile::Copy unsynced_copy_ = WalFile::Copy::kOneOfTwo;
   std::vector<FileBegun> unsynced_files_;  // They have their full size only from their first sync on.
   enum class LastSync : uint8_t { kVouchedFor, kNew, kQuiet } last_sync_ = LastSync::kVouchedFor;

@@ -145,8 +145,8 @@ absl::Status ReadSynced(const std::filesystem::path& path, const TakePiece& take
   return status;
 }
 
-absl::Status JudgeLackOfParity(const std::filesystem::path& path) {
-  if (access(SyncedMarkPath(path).c_str(), F_OK) != 0) return absl::OkStatus();
+absl::Status JudgeLackOfParity(const std::filesystem::path& path, bool was_synced = false) {
+  if (!was_synced && access(SyncedMarkPath(path).c_str(), F_OK) != 0) return absl::OkStatus();
   return absl::DataLossError(path.string() + " has lost its end");
 }
 
@@ -262,7 +262,7 @@ absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem:
 }
 
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
-                         const TakePiece& take, EventLog& log, bool& has_end) {
+                         bool was_synced, const TakePiece& take, EventLog& log, bool& has_end) {
   Bytes file;
   file.reserve(WalFile::kSize);
   size_t unread_blocks = 0;
@@ -274,7 +274,7 @@ absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, st
   const ParityBlocks::Outcome outcome =
       parity.Mend(stream, [&](size_t offset) { return std::span(sectors).subspan(offset / kBytesPerSector); });
   has_end = parity.are_both_sound() && stream.size() >= parity.latest_size();
-  if (!parity.label() && !size) status.Update(JudgeLackOfParity(path));
+  if (!parity.label() && !size) status.Update(JudgeLackOfParity(path, was_synced));
   if (outcome.has_lost)
     status.Update(absl::DataLossError(path.string() + " has lost more than its parity can restore"));
   // With one parity unread, a second bad block could hide the last sync.

@@ -28,8 +28,7 @@ std::filesystem::path NewWalFilePath(const std::filesystem::path& folder);
 bool IsWalFile(const std::filesystem::path& path);
 // What the first file of a segment is called once that has been revoked.
 std::filesystem::path RevokedPath(std::filesystem::path path);
-// An empty file of this name says that the file's first sync has ended. Without it, one that has lost its parity would
-// pass for one whose first write was torn, or for one of version 2.0.0.
+// With an empty file of this name, version 2.0.1 said that the file's first sync had ended. The manifest does so now.
 std::filesystem::path SyncedMarkPath(std::filesystem::path path);
 
 // Syncs the file, and then hands over what the disk itself holds of it. A call that fails is tried again. The error is
@@ -41,9 +40,10 @@ absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& ta
 absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem::path& path);
 // Hands over the stream's bytes, and perhaps zeros after them. `size` is known if another file continues this one.
 // One bad block is no error: it is restored, on the disk too, and logged. `has_end` says whether the last
-// sector that was written is known to be there.
+// sector that was written is known to be there. Unless a file `was_synced`, one that has lost its parity passes for one
+// whose first write was torn, or for one of version 2.0.0.
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
-                         const TakePiece& take, EventLog& log, bool& has_end);
+                         bool was_synced, const TakePiece& take, EventLog& log, bool& has_end);
 // Whether it has all its blocks on the disk, so that it needs no more room.
 bool IsFilled(const std::filesystem::path& path);
 // So many bytes of a primed file that has never been used. See parity_blocks.h.

@@ -23,6 +23,7 @@ absl::Status AddToSegment(SegmentFiles& files, uint64_t offset, const std::files
 
 // It passes over a file that still has its name from version 1.0.0.
 absl::Status AddFile(WalFolder& found, const std::filesystem::path& path) {
+  if (path == ManifestPath(path.parent_path())) return absl::OkStatus();
   if (const std::optional<SegmentNumbers> adopted = ParseAdoptedSegmentPath(path))
     return AddToSegment(found.segments[adopted->segment], 0, path, adopted->written_as);
   if (const auto marked = std::filesystem::path(path).replace_extension(".wal"); path == SyncedMarkPath(marked)) {
@@ -39,6 +40,15 @@ absl::Status AddFile(WalFolder& found, const std::filesystem::path& path) {
     return AddToSegment(found.segments[(*place)->segment], (*place)->offset, path, std::nullopt);
   }
   return absl::OkStatus();
+}
+
+// The file may be gone, or too damaged to tell its place. If another has that place, the manifest is another WAL's.
+void AddListedFile(WalFolder& found, const ManifestEntry& entry) {
+  SegmentFiles& files = found.segments[entry.place.segment];
+  if (files.chain.try_emplace(entry.place.offset, entry.file).first->second != entry.file) return;
+  files.listed = entry;
+  std::erase(found.unused, entry.file);
+  found.unreadable.erase(entry.file);
 }
 
 }  // namespace
@@ -61,7 +71,8 @@ absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take, EventLo
   for (auto file = chain.begin(); file != chain.end(); ++file) {
     const auto next = std::next(file);
     const auto size = next == chain.end() ? std::nullopt : std::optional(next->first - file->first);
-    status.Update(ReadWalFile(file->second, {segment, file->first}, size, take, log, has_end));
+    const bool was_synced = listed && file->first <= listed->place.offset;
+    status.Update(ReadWalFile(file->second, {segment, file->first}, size, was_synced, take, log, has_end));
   }
   return status;
 }
@@ -77,6 +88,7 @@ absl::StatusOr<WalFolder> WalFolder::Survey(const std::filesystem::path& folder)
     if (absl::Status added = AddFile(found, entry->path()); !added.ok()) return added;
   }
   if (error) return absl::UnavailableError(fmt::format("cannot list {}: {}", folder.string(), error.message()));
+  for (const ManifestEntry& entry : ReadManifest(folder)) AddListedFile(found, entry);
   for (auto& [segment, files] : found.segments)
     files.is_being_removed = marks.erase(RemovalMarkPath(folder, segment)) > 0;
   found.unused.insert(found.unused.end(), marks.begin(), marks.end());
@@ -104,7 +116,10 @@ size_t WalBytesIn(const std::filesystem::path& folder) {
 }
 
 void RemoveUnusedWalFiles(const std::filesystem::path& folder) {
-  for (const std::filesystem::path& path : WalFolder::Survey(folder).value_or(WalFolder{}).unused) unlink(path.c_str());
+  const absl::StatusOr<WalFolder> found = WalFolder::Survey(folder);
+  if (!found.ok()) return;
+  for (const std::filesystem::path& path : found->unused) unlink(path.c_str());
+  if (found->segments.empty()) unlink(ManifestPath(folder).c_str());
 }
 
 }  // namespace hitless::host

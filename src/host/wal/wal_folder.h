@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "host/wal/manifest.h"
 #include "host/wal/plain_segment.h"
 #include "host/wal/wal_file.h"
 
@@ -18,10 +19,11 @@ struct SegmentFiles {
   // By the offset at which each begins. A removal makes its mark, and then takes the file at offset 0 first. So one
   // step removes the segment, and one that lacks that file without the mark has lost it.
   std::map<uint64_t, std::filesystem::path> chain;
-  std::optional<uint64_t> plain;  // If its one file is of version 1.0.0, the number that this gave it.
-  bool is_being_removed = false;  // It has that mark.
-  bool suspect = false;           // the disk has failed on one of its files, so none is used again
-  bool is_preserved = false;      // Its removal moves its files to the folder kDamagedWalFolder.
+  std::optional<ManifestEntry> listed;  // That file is in the chain, even if it is not in the folder.
+  std::optional<uint64_t> plain;        // If its one file is of version 1.0.0, the number that this gave it.
+  bool is_being_removed = false;        // It has that mark.
+  bool suspect = false;                 // the disk has failed on one of its files, so none is used again
+  bool is_preserved = false;            // Its removal moves its files to the folder kDamagedWalFolder.
 
   bool IsRevoked() const;
   // As ReadWalFile().

@@ -24,10 +24,11 @@ function(hitless_layer name)
   endforeach()
 endfunction()
 
-# hitless_unit_tests(NAME [DEPENDENCY...] [PARTS n]) makes one GoogleTest program, and one test, from the current folder.
+# hitless_unit_tests(NAME [DEPENDENCY...] [PARTS n] [ALSO_IN_MEMORY]) makes one GoogleTest program, and one test, from the current folder.
 # With PARTS its cases are divided among the tests NAME/1 to NAME/n. Those named KnownBug... are left to known_bugs.
+# With ALSO_IN_MEMORY each part runs again as NAME_in_memory/n, where its fixtures default to memory alone.
 function(hitless_unit_tests name)
-  cmake_parse_arguments(PARSE_ARGV 1 suite "" PARTS "")
+  cmake_parse_arguments(PARSE_ARGV 1 suite ALSO_IN_MEMORY PARTS "")
   file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cc)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
@@ -38,7 +39,12 @@ function(hitless_unit_tests name)
     foreach(part RANGE 1 ${suite_PARTS})
       math(EXPR index "${part} - 1")
       add_test(NAME ${name}/${part} COMMAND ${command})
-      set_property(TEST ${name}/${part} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${suite_PARTS} GTEST_SHARD_INDEX=${index})
+      set(shard GTEST_TOTAL_SHARDS=${suite_PARTS} GTEST_SHARD_INDEX=${index})
+      set_property(TEST ${name}/${part} PROPERTY ENVIRONMENT ${shard})
+      if(suite_ALSO_IN_MEMORY)
+        add_test(NAME ${name}_in_memory/${part} COMMAND ${command})
+        set_property(TEST ${name}_in_memory/${part} PROPERTY ENVIRONMENT ${shard} HITLESS_TEST_IN_MEMORY=1)
+      endif()
     endforeach()
   else()
     add_test(NAME ${name} COMMAND ${command})

@@ -69,9 +69,8 @@ struct Config {
   Duration address_move = kAddressMove;
   bool moves_by_hook = false;  // Neither machine may then get an address's packets while it moves.
 
-  // Messages outlive the death of both machines. A configuration file has it on, unless it says otherwise. It is off
-  // only here, so that each test chooses. See journal/bug-both-machines-die.md for its cost.
-  bool wal_always = false;
+  // Messages outlive the death of both machines. See journal/bug-both-machines-die.md for its cost.
+  bool wal_always = true;
   // A lone primary goes on without a bad disk, instead of waiting for it, so associations outlive the disk. That gain
   // was not measured. Off because a crash then loses messages that were SACKed. Turn it on only if a dropped call is
   // worse than a lost message. See journal/bad-disk.md.

@@ -12,6 +12,8 @@ namespace {
 // Three peers. The primary's way to the last passes only small packets.
 class NarrowWay : public testing::Test {
  protected:
+  NarrowWay() { pair_.adoption = false; }
+
   using ChunkType = sim::ChunkType;
 
   void Begin(bool has_reached_standby = true) {

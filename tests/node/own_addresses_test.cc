@@ -10,6 +10,8 @@ namespace {
 // One peer has two associations, with listeners that share none of our addresses.
 class DifferentAddressesOfOurs : public testing::Test {
  protected:
+  DifferentAddressesOfOurs() { pair_.adoption = false; }
+
   using ChunkType = sim::ChunkType;
   struct Association {
     std::array<IpAddress, 2> ours;  // by Side

@@ -9,6 +9,8 @@ namespace {
 // A pair whose peer answers heartbeats, and whose standby's port has been dropping the large ones.
 class StandbyWithBrokenPort : public testing::Test {
  protected:
+  StandbyWithBrokenPort() { pair_.adoption = false; }
+
   void SetUp() override {
     pair_.on_packet = [this](Side from, const sim::Packet& packet) {
       if (answers_stateless_ && packet.Has(sim::ChunkType::kShutdownAck)) NoteStateless(from, packet);
@@ -430,6 +432,8 @@ TEST_F(TrialOfARoute, DoesNotExcuseAMachineWhoseBfdIsDown) {
 // The peer's second address is behind a router.
 class PeerWithTwoAddresses : public testing::Test {
  protected:
+  PeerWithTwoAddresses() { pair_.adoption = false; }
+
   void SetUp() override {
     pair_.second_address_of_peer = IpAddress::Parse("172.16.1.1");
     pair_.on_packet = [this](Side from, const sim::Packet& packet) {
@@ -631,6 +635,8 @@ TEST(ManyPeers, OneBeyondTheFirst1024IsProbedToo) {
 // Each has an association, and answers the probes that reach it.
 class ThousandPeers : public testing::Test {
  protected:
+  ThousandPeers() { pair_.adoption = false; }
+
   void SetUp() override {
     pair_.on_packet = [this](Side from, const sim::Packet& packet) {
       const sim::Chunk& chunk = packet.chunks.front();

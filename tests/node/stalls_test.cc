@@ -123,6 +123,8 @@ TEST_F(SamplesThatWaitForTheLease, AreDroppedAfterASecond) {
 
 class StandbysReturn : public Stalls {
  protected:
+  StandbysReturn() { pair.adoption = false; }
+
   // Returns a second after that, with the tag of an association that opened while the standby was away.
   uint32_t OpenMeanwhile() {
     pair.on_packet = [this](Side from, const sim::Packet& packet) {

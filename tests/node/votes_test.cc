@@ -11,6 +11,8 @@ namespace {
 // Ten honest peers, and one switch with fifteen addresses that ignores some of the primary's probes.
 class RogueSwitch : public testing::Test {
  protected:
+  RogueSwitch() { pair_.adoption = false; }
+
   void Play(const std::function<bool(const sim::Chunk&)>& ignores, bool blocked = false) {
     const IpNetwork rogue = *IpNetwork::Parse("10.0.2.0/24");
     pair_.named_peers = {{.name = "rogue", .addresses = {rogue}}};

@@ -9,6 +9,8 @@ namespace hitless::node {
 
 class WalOnDisk : public ::testing::Test {
  protected:
+  WalOnDisk() { pair.wal_always = false; }  // Its tests choose.
+
   bool IsSackedWithin(Duration limit) {
     const size_t before = pair.sacks;
     for (int i = 0; i < 2; ++i) {

@@ -14,7 +14,7 @@ TEST_F(Pair, FirstStartMakesAPrimaryAndBStandby) {
   EXPECT_EQ(RoleOf(a_), Role::kPrimary);
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
   EXPECT_EQ(a_->membership.primary()->WhyUnprotected(), std::nullopt);
-  EXPECT_EQ(a_->membership.primary()->wal(), std::nullopt);
+  EXPECT_EQ(a_->membership.primary()->wal().has_value(), a_->config.wal_always);
 }
 
 TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {

@@ -35,7 +35,7 @@ class World : public Random, public EventLog {
 
 struct Machine {
   Machine(World& world, Side side)
-      : config{.side = side},
+      : config{.side = side, .wal_always = std::getenv("HITLESS_TEST_IN_MEMORY") == nullptr},
         watch(world.now, config.heartbeat_interval),
         mate(config, watch, world.Next()),
         arbiter(config, watch, world),

@@ -237,7 +237,6 @@ void ReadPair(Section& file, Config& config) {
     pair.moves_by_hook = !config.kernel.hook.empty();
     if (pair.moves_by_hook) pair.address_move += kernel::kHookTimeLimit;
   });
-  pair.wal_always = true;
   file.Table("wal", [&](Section& section) {
     section.Read("always", pair.wal_always);
     section.Read("optional", pair.wal_optional);

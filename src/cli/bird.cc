@@ -14,9 +14,11 @@
 #include "host/kernel/bgp_messages.h"
 #include "host/kernel/layout.h"
 #include "host/kernel/rules.h"
+#include "host/log.h"
 #include "host/spare/repertoire.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
+#include "host/system/service_manager.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::cli {
@@ -224,9 +226,18 @@ Outcome PrintBirdConfiguration(std::span<const host::Config> configs, const IpAd
   return Exit::kDone;
 }
 
+// As a service it stays, since no flush can remove the rule while its owner lives.
 Outcome GuardBird(const host::Config& config) {
-  const absl::Status status = config.bgp ? host::kernel::GuardRoutingDaemon(config.bgp->port) : absl::OkStatus();
-  return status.ok() ? Outcome(Exit::kDone) : status;
+  if (!config.bgp) {
+    host::TellReady();
+    return Exit::kDone;
+  }
+  host::Log log(config.log_format, "bird-guard");
+  const auto guard = host::kernel::KeptTables::Install(host::kernel::RulesOfRoutingDaemon(config.bgp->port), log);
+  if (!guard.ok()) return guard.status();
+  host::TellReady();
+  while (host::IsRunAsService()) pause();
+  return Exit::kDone;
 }
 
 Outcome Bird(const host::Config& config) {

@@ -58,9 +58,12 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
   std::error_code shown_by_the_next_step;
   std::filesystem::create_directories(host::SpareFolder(first.run_dir), shown_by_the_next_step);
   host::Log log(first.log_format, repertoire.name());
+  std::map<uint16_t, std::unique_ptr<host::kernel::KeptTables>> guards;  // by bird's port
   for (const host::Config& each : repertoire.pairs()) {
-    const absl::Status status = each.bgp ? host::kernel::GuardRoutingDaemon(each.bgp->port) : absl::OkStatus();
-    if (!status.ok()) return status;
+    if (!each.bgp || guards.contains(each.bgp->port)) continue;
+    auto guard = host::kernel::KeptTables::Install(host::kernel::RulesOfRoutingDaemon(each.bgp->port), log);
+    if (!guard.ok()) return guard.status();
+    guards.emplace(each.bgp->port, *std::move(guard));
   }
   host::Lookout lookout(repertoire, log);
   if (absl::Status status = lookout.Start(); !status.ok()) return status;

@@ -41,7 +41,8 @@ TEST_P(HostChanges, FenceAndRulesThatSomethingHasRemovedArePutBack) {
   NEEDS_FENCE();
   const auto a = StartServing(ConfigOf(Side::kA));
   a_.Run("nft flush ruleset; tc qdisc delete dev eth0 clsact");
-  EXPECT_TRUE(Eventually([&] { return !a_.Run("nft list tables inet").empty(); }));
+  EXPECT_TRUE(Eventually([&] { return a_.Run("nft list tables inet").find("hitless-pair-a") != std::string::npos; }));
+  EXPECT_TRUE(Eventually([&] { return Inspection::Of(ConfigOf(Side::kA)).interfaces.at(0).fence; }));
   a->SetFence(kLongAgo);
   Send(at_a_, kA, kPeer, a->mark());
   EXPECT_TRUE(StaysSilent(at_peer_));
@@ -51,8 +52,8 @@ TEST_P(HostChanges, RulesThatAreTakenOutOfTheirTableArePutBack) {
   const auto a = StartServing(ConfigOf(Side::kA));
   const auto count_rules = [&] { return a_.Run("nft list ruleset inet | grep -c drop || true"); };
   const std::string all = count_rules();
-  const std::string table = a_.Run("nft list tables inet | cut -d ' ' -f 2- | tr -d '\\n'");
-  const std::string first = "$(nft -a list ruleset inet | grep -m 1 drop | sed 's/.*#//')";
+  const std::string table = "inet hitless-pair-a";
+  const std::string first = "$(nft -a list table " + table + " | grep -m 1 drop | sed 's/.*#//')";
   for (const std::string& change : {"flush table " + table, "delete rule " + table + " output " + first}) {
     a_.Run("nft " + change);
     ASSERT_TRUE(Eventually([&] { return count_rules() == all; })) << change;
@@ -71,14 +72,17 @@ TEST_P(HostChanges, FenceThatCannotBePutBackIsReported) {
 
 TEST_P(HostChanges, ProcessThatHasRunOutOfDescriptorsGoesOn) {
   const auto a = StartServing(ConfigOf(Side::kA));
+  FILE* const firewall = popen("sleep 0.3; nft flush ruleset", "r");  // It looks at its rules when they change.
   rlimit usual;
   getrlimit(RLIMIT_NOFILE, &usual);
   const rlimit none{3, usual.rlim_max};
   setrlimit(RLIMIT_NOFILE, &none);
-  std::this_thread::sleep_for(1200ms);  // It looks at its rules once a second.
+  std::this_thread::sleep_for(1200ms);
   const bool damaged = a->damaged();
   setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_EQ(pclose(firewall), 0);
   EXPECT_FALSE(damaged);
+  EXPECT_TRUE(Eventually([&] { return Inspection::Of(ConfigOf(Side::kA)).rules == true; }));
 }
 
 TEST_P(HostChanges, InspectionNamesAFenceAndRulesThatAreGone) {

@@ -1,5 +1,8 @@
 #include <fmt/core.h>
 #include <netinet/in.h>
+#include <sys/wait.h>
+
+#include <csignal>
 
 #include "host/system/socket.h"
 #include "site.h"
@@ -22,10 +25,45 @@ class RulesTest : public Site {
     return errors;
   }
 
+  // Stops a process that serves, so that nothing can put back what the flush removes.
+  void FlushBesideFrozenGateway(const Config& config) {
+    frozen_ = fork();
+    if (frozen_ == 0) {
+      const auto kernel = StartServing(config);
+      raise(SIGSTOP);
+      _exit(0);
+    }
+    ASSERT_EQ(waitpid(frozen_, nullptr, WUNTRACED), frozen_);
+    a_.Run("nft flush ruleset");
+  }
+
+  void TearDown() override {
+    if (frozen_ <= 0) return;
+    kill(frozen_, SIGKILL);
+    waitpid(frozen_, nullptr, 0);
+  }
+
+  bool SctpLeaves(uint32_t mark) {
+    const FileDescriptor heard = peer_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
+    Send(a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP), kA, kPeer, mark);
+    return Count(heard, 1, 300ms) == 1;
+  }
+
+  void AddSecondInterface() {
+    switch_.Run(fmt::format("ip link add to-a1 up master switch type veth peer name eth1 netns {}", a_.path()));
+    a_.Run("ip link set eth1 up");
+    ASSERT_TRUE(Eventually([&] { return switch_.Run("bridge link | grep -c forwarding || true") == "4\n"; }));
+  }
+
+  pid_t frozen_ = 0;
   // RFC 3692. It is unknown to every host, as SCTP is to one without the module.
   static constexpr int kExperimentalProtocol = 253;
 };
 IN_BOTH_FAMILIES(RulesTest);
+
+// IPv6 answers only on the interface that has the address.
+using ArpRulesTest = RulesTest;
+INSTANTIATE_TEST_SUITE_P(, ArpRulesTest, testing::Values(Family::kIpv4), [](const auto&) { return "Ipv4"; });
 
 TEST_P(RulesTest, HostOfADeadProcessSendsNoIcmpErrors) {
   at_a_ = {};
@@ -68,6 +106,69 @@ TEST_P(RulesTest, OnlyTheGatewaysOwnSctpLeavesAServiceAddress) {
   EXPECT_TRUE(StaysSilent(heard));
   Send(raw, kA, kPeer, a->mark());
   EXPECT_EQ(Count(heard, 1), 1);
+}
+
+TEST_P(RulesTest, FlushLeavesTheRulesOfALivingProcessInForce) {
+  at_a_ = {};
+  Config config = ConfigOf(Side::kA);
+  config.fence = false;
+  FlushBesideFrozenGateway(config);
+  EXPECT_EQ(ComplaintsFrom(kA), 0);
+  EXPECT_EQ(PeersIdeaOf(kA), kMacOfA) << "the packets must have reached it";
+  EXPECT_FALSE(SctpLeaves(0));
+}
+
+TEST_P(ArpRulesTest, FlushLetsNoOtherInterfaceAnswerForALivingProcess) {
+  AddSecondInterface();
+  switch_.Run("ip link set to-a nomaster");
+  FlushBesideFrozenGateway(ConfigOf(Side::kA));
+  Send(at_peer_, kPeer, kA);
+  EXPECT_TRUE(StaysSilent(at_a_));
+  EXPECT_EQ(PeersIdeaOf(kA), "");
+}
+
+TEST_P(RulesTest, HostOfADeadProcessStaysSilentThroughAFlush) {
+  NEEDS_FENCE();
+  at_a_ = {};
+  StartServingAndDie(ConfigOf(Side::kA), 1h);
+  a_.Run("nft flush ruleset");
+  EXPECT_EQ(ComplaintsFrom(kA), 0);
+  EXPECT_EQ(PeersIdeaOf(kA), kMacOfA) << "the packets must have reached it";
+  EXPECT_TRUE(SctpLeaves(0)) << "a raw socket stands for the gateway, whose lease lasts";
+  StartServingAndDie(ConfigOf(Side::kA), 0ms);
+  a_.Run("nft flush ruleset");
+  EXPECT_FALSE(SctpLeaves(0));
+}
+
+// journal/firewalls.md
+// Fails with: answers by another interface
+TEST_P(ArpRulesTest, KnownBugFlushWhileNoProcessRunsLetsNoOtherInterfaceAnswer) {
+  AddSecondInterface();
+  StartServingAndDie(ConfigOf(Side::kA), 0ms);
+  a_.Run("nft flush ruleset");
+  Send(at_peer_, kPeer, kA);
+  EXPECT_TRUE(StaysSilent(at_a_)) << "the host answers by another interface";
+}
+
+// As Calico does, and as a rule that restores a connection's mark does.
+TEST_P(RulesTest, FirewallThatChangesMarksNeitherSilencesTheGatewayNorOpensItsFence) {
+  NEEDS_FENCE();
+  Config config = ConfigOf(Side::kA);
+  config.udp_port = kPort;
+  const auto a = StartServing(config);
+  for (const char* mark : {"meta mark and 0xfff0ffff", "0"}) {
+    a_.Run(fmt::format(
+        "nft 'add table inet other; flush table inet other; "
+        "add chain inet other out {{ type filter hook output priority raw; }}; add rule inet other out meta mark set {}'",
+        mark));
+    for (const bool open : {true, false}) {
+      a->SetFence(open ? kNever : kLongAgo);
+      EXPECT_EQ(SctpLeaves(a->mark()), open) << mark;
+      Send(at_a_, kA, kPeer, a->mark());
+      EXPECT_EQ(Count(at_peer_, 1, 300ms), open) << mark;
+      EXPECT_FALSE(SctpLeaves(0)) << mark;
+    }
+  }
 }
 
 }  // namespace

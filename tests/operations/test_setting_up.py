@@ -111,7 +111,7 @@ def test_a_file_that_would_send_the_password_in_clear_is_refused(make_site):
 
 
 def test_doctor_and_the_verdict_name_rules_that_the_gateway_cannot_put_back(site):
-    table = site.a.host.shell("nft list tables inet").strip()
+    table = "table inet hitless-site-a"
     firewall = site.a.host.start("nft", "--interactive", stdin=subprocess.PIPE)
     # Only its owner may change such a table.
     print(f"delete {table}; add {table} {{ flags owner; }}", file=firewall.stdin, flush=True)

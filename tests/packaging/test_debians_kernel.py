@@ -2,6 +2,7 @@
 
 import os
 import re
+import shlex
 import subprocess
 from pathlib import Path
 
@@ -45,3 +46,30 @@ def test_the_fence_loads_on_debians_kernel_with_the_capabilities_of_the_unit():
         timeout=120,
     )
     assert guest.stdout.split() == ["attached"], guest.stdout + guest.stderr
+
+
+# Says how the kernel's own SCTP answers an INIT to each of two addresses.
+DIALLER = """
+import socket
+for address in "127.0.0.8", "127.0.0.9":
+    dialler = socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP)
+    dialler.bind(("127.0.0.1", 0))
+    dialler.settimeout(1)
+    try:
+        dialler.connect((address, 2905))
+    except OSError as error:
+        print(type(error).__name__)
+"""
+
+
+def test_the_fence_alone_keeps_in_the_aborts_of_the_kernels_sctp() -> None:
+    script = SCRIPT.format(program=LOAD_FENCE, granted=granted()).rstrip() + " 127.0.0.9\n"
+    script += f"/usr/bin/python3 -c {shlex.quote(DIALLER)}"
+    guest = subprocess.run(
+        [ROOT / "tools/guest.sh", "", "", "sh", "-ec", script],
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+    assert guest.stdout.split() == ["attached", "ConnectionRefusedError", "TimeoutError"], guest.stdout + guest.stderr

@@ -56,7 +56,8 @@ kernel::Config KernelPart(const Config& config) {
                          .hook = config.kernel.hook,
                          .routers = config.self().routers,
                          .bgp_port = config.bgp ? config.bgp->port : uint16_t{0},
-                         .bgp_backup = config.bgp && config.node.pair.adoption};
+                         .bgp_backup = config.bgp && config.node.pair.adoption,
+                         .udp_port = config.ports.sctp_udp};
   for (size_t side = 0; side < config.machines.size(); ++side) part.service[side] = config.machines[side].service;
   return part;
 }

@@ -12,7 +12,6 @@ namespace hitless::host::kernel {
 namespace {
 
 constexpr Duration kBetweenLooksAtInterfaces = 100ms;
-constexpr Duration kBetweenLooksAtRules = 1s;
 constexpr Duration kLateAfter = 50ms;
 
 // With no interface named, there is nothing to lose but the network as a whole.
@@ -47,7 +46,6 @@ class Managed : public Kernel {
 
   ~Managed() override {
     if (!poller_) return;
-    rules_watch_.reset();
     poller_->Stop();
     announcer_.reset();
     for (const Side side : kSides) fence_.Claim(side, false);
@@ -56,7 +54,7 @@ class Managed : public Kernel {
 
   absl::Status Start() {
     absl::Status status = OpenAttachments();
-    if (status.ok()) status = rules_.Install();  // first, since a later run finds our fence by them
+    if (status.ok()) status = InstallRules();  // first, since a later run finds our fence by them
     if (status.ok()) status = RaiseFence();
     if (status.ok()) status = RemoveStaleFences(config_, log_);
     std::vector<int> descriptors;
@@ -68,7 +66,6 @@ class Managed : public Kernel {
     if (!config_.hook.empty()) hook_.emplace(config_, fence_, log_);
     if (config_.bgp_port != 0) announcer_.emplace(config_, fence_, log_);
     poller_.emplace("kernel", descriptors, [this](Instant now) { return Step(now); });
-    rules_watch_.emplace("rules", std::vector<int>{}, [this](Instant now) { return LookAtRules(now); });
     return status;
   }
 
@@ -89,7 +86,7 @@ class Managed : public Kernel {
   }
   uint32_t mark() const override { return fence_.mark(); }
   bool fenced() const override { return fence_.attached() && !lacks_fence_; }
-  bool damaged() const override { return lacks_fence_ || lacks_rules_; }
+  bool damaged() const override { return lacks_fence_ || rules_->damaged(); }
   bool lacks_bfd() const override { return lacks_bfd_; }
   bool lacks_route() const override { return lacks_route_; }
   Instant route_proven_at() const override { return route_proven_at_; }
@@ -106,6 +103,13 @@ class Managed : public Kernel {
       if (!attachment.ok()) return attachment.status();
       attachments_.push_back(*std::move(attachment));
     }
+    return absl::OkStatus();
+  }
+
+  absl::Status InstallRules() {
+    auto rules = KeptTables::Install(RulesOfNode(config_), log_);
+    if (!rules.ok()) return rules.status();
+    rules_ = *std::move(rules);
     return absl::OkStatus();
   }
 
@@ -155,15 +159,6 @@ class Managed : public Kernel {
     lacks_fence_ = !status.ok();
   }
 
-  // It has a thread of its own, because changing nftables takes long enough to delay a takeover's addresses.
-  Instant LookAtRules(Instant now) {
-    const bool installed = Rules::AreInstalled(config_).value_or(true);
-    const absl::Status status = installed ? absl::OkStatus() : rules_.Install();
-    if (!installed) ReportRepair("the nftables rules", status, lacks_rules_);
-    lacks_rules_ = !status.ok();
-    return now + kBetweenLooksAtRules;
-  }
-
   void ReportRepair(const std::string& what, const absl::Status& status, bool failed_before) {
     if (status.ok()) return log_.Write(Severity::kWarning, "fence_restored", "Something removed " + what + ". Mended.");
     if (failed_before) return;
@@ -200,7 +195,7 @@ class Managed : public Kernel {
   EventLog& log_;
   const std::function<void()> on_answered_;
   Fence fence_{config_};
-  Rules rules_{config_};
+  std::unique_ptr<KeptTables> rules_;
   std::vector<std::unique_ptr<Attachment>> attachments_;
   std::atomic<bool> announce_ = false;
   std::atomic<bool> probe_ = false;
@@ -208,7 +203,6 @@ class Managed : public Kernel {
   std::atomic<bool> is_lone_ = false;
   std::atomic<Instant> busy_since_ = kNever;  // the poller
   std::atomic<bool> lacks_fence_ = false;
-  std::atomic<bool> lacks_rules_ = false;
   std::atomic<bool> lacks_route_ = false;
   std::atomic<Instant> route_proven_at_ = kLongAgo;
   std::atomic<bool> diverts_ = false;
@@ -218,7 +212,6 @@ class Managed : public Kernel {
   std::optional<Hook> hook_;
   std::optional<Announcer> announcer_;
   std::optional<Poller> poller_;
-  std::optional<Poller> rules_watch_;
 };
 
 }  // namespace
@@ -231,7 +224,7 @@ absl::Status Kernel::Clear(const Config& config, EventLog& log) {
     if (!status.ok()) return status;
     Fence::DetachStale(config, (*attachment)->interface_index());
   }
-  return Rules(config).Remove();
+  return KeptTables::Remove(TableName(config));
 }
 
 absl::StatusOr<std::unique_ptr<Kernel>> Kernel::Start(const Config& config, EventLog& log,

@@ -25,6 +25,8 @@ void Notify(const std::string& message) {
 
 void TellReady() { Notify("READY=1"); }
 
+bool IsRunAsService() { return std::getenv("NOTIFY_SOCKET") != nullptr; }
+
 void AskForTime(Duration time) { Notify(fmt::format("EXTEND_TIMEOUT_USEC={}", time / 1us)); }
 
 }  // namespace hitless::host

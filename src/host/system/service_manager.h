@@ -9,5 +9,6 @@ void AskForTime(Duration time);
 
 // Tells systemd that our sockets are open, so that the units which are ordered after ours may start.
 void TellReady();
+bool IsRunAsService();  // by a manager that waits for that
 
 }  // namespace hitless::host

@@ -59,7 +59,7 @@ Outcome Arbiter(const ArbiterOptions& options) {
   const auto server = host::arbiter::EmbeddedServer::Open(std::move(config), log);
   if (server.ok()) host::TellReady();
   const absl::Status status = server.ok() ? (*server)->Run(stop_signals.get()) : server.status();
-  return status.ok() ? Outcome(Exit::kDone) : status;
+  return status.ok() ? Outcome(Exit::kDone) : host::AsLastWords(status);
 }
 
 }  // namespace hitless::cli

@@ -92,9 +92,9 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
 }
 
 Outcome Serve(const absl::StatusOr<host::Repertoire>& repertoire) {
-  if (!repertoire.ok()) return repertoire.status();
+  if (!repertoire.ok()) return host::AsLastWords(repertoire.status());
   const absl::Status status = ServeInTurn(*repertoire, PrepareProcess(repertoire->pairs().front()).get());
-  return status.ok() ? Outcome(Exit::kDone) : status;
+  return status.ok() ? Outcome(Exit::kDone) : host::AsLastWords(status);
 }
 
 }  // namespace
@@ -102,9 +102,10 @@ Outcome Serve(const absl::StatusOr<host::Repertoire>& repertoire) {
 Outcome Run(const host::Config& config) {
   if (config.spares) return Serve(host::Repertoire::Load(config, config.spares->other_pairs, config.spares->name));
   const absl::StatusOr<Ending> ending = RunGateway(config, PrepareProcess(config).get());
-  if (!ending.ok()) return ending.status();
+  if (!ending.ok()) return host::AsLastWords(ending.status());
   if (*ending == Ending::kStopped) return Exit::kDone;
-  return absl::FailedPreconditionError("a spare holds this node's side, but this file has no [spares] table");
+  return host::AsLastWords(
+      absl::FailedPreconditionError("a spare holds this node's side, but this file has no [spares] table"));
 }
 
 Outcome Spare(const SpareOptions& options) {

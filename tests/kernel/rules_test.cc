@@ -157,10 +157,11 @@ TEST_P(RulesTest, FirewallThatChangesMarksNeitherSilencesTheGatewayNorOpensItsFe
   config.udp_port = kPort;
   const auto a = StartServing(config);
   for (const char* mark : {"meta mark and 0xfff0ffff", "0"}) {
-    a_.Run(fmt::format(
-        "nft 'add table inet other; flush table inet other; "
-        "add chain inet other out {{ type filter hook output priority raw; }}; add rule inet other out meta mark set {}'",
-        mark));
+    a_.Run(
+        fmt::format("nft 'add table inet other; flush table inet other; "
+                    "add chain inet other out {{ type filter hook output priority raw; }}; add rule inet other out "
+                    "meta mark set {}'",
+                    mark));
     for (const bool open : {true, false}) {
       a->SetFence(open ? kNever : kLongAgo);
       EXPECT_EQ(SctpLeaves(a->mark()), open) << mark;

@@ -8,9 +8,11 @@
 #include <sys/wait.h>
 
 #include "base/codec.h"
+#include "host/log.h"
 #include "host/system/clock.h"
 #include "host/system/command.h"
 #include "host/system/errors.h"
+#include "host/system/output_relay.h"
 #include "host/system/process.h"
 
 namespace hitless::host {
@@ -36,8 +38,11 @@ struct RoleNotice {
   std::string note_file;
   ToldRole present;
   std::string former;
+  bool logs_json = false;
 
-  static void Fields(auto& self, auto&& visit) { visit(self.hook, self.note_file, self.present, self.former); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.hook, self.note_file, self.present, self.former, self.logs_json);
+  }
 };
 
 bool HasDatagram(int socket, Duration within) {
@@ -75,6 +80,11 @@ class RoleHookRunner {
  private:
   absl::Status Heed(const RoleNotice& notice) {
     hook_ = notice.hook;
+    if (!output_) {
+      log_.emplace(notice.logs_json ? LogFormat::kJson : LogFormat::kText,
+                   notice.present.pair + "/" + notice.present.node);
+      output_.emplace(*log_, "hook_output");
+    }
     if (!note_.valid()) {
       note_ = FileDescriptor(open(notice.note_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
       flock(note_.get(), LOCK_EX);  // The former runner has it until its last command has ended.
@@ -101,7 +111,7 @@ class RoleHookRunner {
     if (hook_.empty() || present.role == former) return absl::OkStatus();
     std::vector<std::string> command = hook_;
     command.insert(command.end(), {present.role, former, present.pair, present.node});
-    return RunCommand(command, [&present] {
+    return RunCommand(command, output_->descriptor(), [&present] {
       return present.role == kStopped || HasDatagram(STDIN_FILENO, 0s) ? kRoleHookTimeoutAtExit : kRoleHookTimeout;
     });
   }
@@ -114,6 +124,8 @@ class RoleHookRunner {
     std::ignore = pwrite(note_.get(), bytes.data(), bytes.size(), 0);
   }
 
+  std::optional<Log> log_;  // Its own, since it outlives the gateway.
+  std::optional<OutputRelay> output_;
   std::vector<std::string> hook_;
   FileDescriptor note_;
   ToldRole told_;
@@ -142,7 +154,8 @@ void RoleHook::Tell(const Config& config, std::string_view role) {
   if (!is_in_use_) return;
   Bytes notice;
   Encoder{notice}(RoleNotice{config.on_role_change, config.run_dir / "role-hook",
-                             ToldRole{std::string(role), config.pair, config.self().name}, former});
+                             ToldRole{std::string(role), config.pair, config.self().name}, former,
+                             config.log_format == LogFormat::kJson});
   worker_.Push(std::move(notice));
 }
 
@@ -166,7 +179,8 @@ absl::Status RoleHook::StartRunner() {
   const FileDescriptor its_end(ends[1]);
   auto runner = std::make_unique<Runner>();
   runner->socket = FileDescriptor(ends[0]);
-  absl::Status status = Spawn("/proc/self/exe", {std::string(kRunnersName)}, its_end.get(), runner->process);
+  absl::Status status =
+      Spawn("/proc/self/exe", {std::string(kRunnersName)}, its_end.get(), STDERR_FILENO, runner->process);
   if (status.ok()) runner_ = std::move(runner);
   return status;
 }

@@ -27,7 +27,7 @@ struct Config {
   std::vector<IpAddress> routers;  // with BGP, one for each of our own service addresses
   uint16_t bgp_port = 0;           // where the routing daemon listens, on loopback; zero if there is none
   bool bgp_backup = false;         // see IsBackupFor
-  uint16_t udp_port = 0;  // of SCTP over UDP
+  uint16_t udp_port = 0;           // of SCTP over UDP
 };
 
 }  // namespace hitless::host::kernel

@@ -18,7 +18,7 @@ struct FenceState {
   __s64 deadline;      // CLOCK_MONOTONIC, in nanoseconds
   __s64 clock_offset;  // by which that clock is ahead of the host's, in the daemon's time namespace
   __u32 mark;
-  __u32 udp_port;  // of SCTP over UDP
+  __u32 udp_port;    // of SCTP over UDP
   __u32 claimed[2];  // by side
   struct FenceAddress addresses[kFenceAddresses];
   __u8 shadow_mac[6];  // all zero without shadowing

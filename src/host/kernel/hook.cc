@@ -63,7 +63,8 @@ absl::Status Hook::Run(Side side, bool take) const {
   std::vector<std::string> command = config_.hook;
   command.emplace_back(take ? "take" : "release");
   for (const IpNetwork& network : config_.service[Index(side)]) command.push_back(network.address.ToString());
-  return RunCommand(command, [this] { return stopping_ ? kLimitOfOvertakenHook : kHookTimeLimit; });
+  return RunCommand(command, output_.descriptor(),
+                    [this] { return stopping_ ? kLimitOfOvertakenHook : kHookTimeLimit; });
 }
 
 }  // namespace hitless::host::kernel

@@ -4,6 +4,7 @@
 
 #include "base/event_log.h"
 #include "host/kernel/fence.h"
+#include "host/system/output_relay.h"
 #include "host/system/poller.h"
 
 namespace hitless::host::kernel {
@@ -38,6 +39,7 @@ class Hook {
   const Config& config_;
   const Fence& fence_;
   EventLog& log_;
+  OutputRelay output_{log_, "hook_output"};
   std::array<std::atomic<Told>, 2> told_{};  // these three by Side
   std::array<Instant, 2> retry_at_{kLongAgo, kLongAgo};
   std::array<std::atomic<bool>, 2> again_{};

@@ -15,7 +15,7 @@
 
 namespace hitless::host {
 
-absl::Status Spawn(const std::string& program, std::vector<std::string> command, std::optional<int> input,
+absl::Status Spawn(const std::string& program, std::vector<std::string> command, std::optional<int> input, int output,
                    pid_t& child) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
@@ -35,7 +35,8 @@ absl::Status Spawn(const std::string& program, std::vector<std::string> command,
   posix_spawn_file_actions_init(&files);
   input ? posix_spawn_file_actions_adddup2(&files, *input, STDIN_FILENO)
         : posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&files, output, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
 
   const int error = posix_spawnp(&child, program.c_str(), &files, &attributes, arguments.data(), environ);
@@ -45,13 +46,13 @@ absl::Status Spawn(const std::string& program, std::vector<std::string> command,
 }
 
 absl::Status RunCommand(std::vector<std::string> command, Duration limit) {
-  return RunCommand(std::move(command), [limit] { return limit; });
+  return RunCommand(std::move(command), STDERR_FILENO, [limit] { return limit; });
 }
 
-absl::Status RunCommand(std::vector<std::string> command, const std::function<Duration()>& limit) {
+absl::Status RunCommand(std::vector<std::string> command, int output, const std::function<Duration()>& limit) {
   constexpr int kLookAgainMs = 50;
   pid_t child = 0;
-  if (absl::Status status = Spawn(command[0], command, std::nullopt, child); !status.ok()) return status;
+  if (absl::Status status = Spawn(command[0], command, std::nullopt, output, child); !status.ok()) return status;
 
   const FileDescriptor ended(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
   pollfd watched = {ended.get(), POLLIN};

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <link.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -35,6 +36,12 @@ FileDescriptor CatchSignals(std::initializer_list<int> numbers) {
   FileDescriptor caught(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   HITLESS_ASSERT(caught.valid());
   return caught;
+}
+
+absl::Status AsLastWords(absl::Status failure) {
+  constexpr int kPatienceMs = 1000;
+  if (pollfd log = {STDERR_FILENO, POLLOUT}; poll(&log, 1, kPatienceMs) == 0) close(STDERR_FILENO);
+  return failure;
 }
 
 absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder) {

@@ -16,6 +16,10 @@ FileDescriptor CatchSignals(std::initializer_list<int> numbers);
 // Creates the folder if need be, and keeps every other gateway out of it while the result lives.
 absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder);
 
+// For a service that is about to say why it ends. If nobody reads its standard error, that goes nowhere instead: the
+// process must end, or it is never started again.
+absl::Status AsLastWords(absl::Status failure);
+
 // SCHED_FIFO, or back to the ordinary class if `priority` is 0. Threads that it starts do not inherit it.
 bool SetRealtimePriority(pthread_t thread, int priority);
 

@@ -90,7 +90,10 @@ def test_a_wrong_name_is_refused_or_leaves_nothing_behind(make_site):
     b.kill()
     b.config.write_text(right)
     site.start()
-    assert b.host.shell("nft list tables") == "table inet hitless-site-b\ntable arp hitless-site-b\n"
+    tables = b.host.shell("nft list tables | sed 's/held_.*/held/'").splitlines()
+    assert tables == [
+        f"table {family} {name}" for name in ("hitless-site-b", "hitless_held") for family in ("inet", "arp")
+    ]
     site.start_peer([2905])
     site.await_associations(1)
     await_protection(site.a, b)
@@ -132,7 +135,7 @@ def test_the_fence_follows_a_clock_that_is_behind_the_hosts(make_site):
 
 
 def test_drain_heeds_a_flaw_of_the_primary_while_the_arbiter_is_away(site):
-    table = site.a.host.shell("nft list tables inet").strip()
+    table = "table inet hitless-site-a"
     firewall = site.a.host.start("nft", "--interactive", stdin=subprocess.PIPE)
     print(f"delete {table}; add {table} {{ flags owner; }}", file=firewall.stdin, flush=True)
     _await_flaws(site, "primary-fence")

@@ -5,12 +5,11 @@
 
 #include <set>
 
+#include "cli/capture_choice.h"
 #include "cli/selection.h"
 #include "host/system/clock.h"
 #include "host/system/process.h"
 #include "wire/gso_batch.h"
-#include "wire/ip.h"
-#include "wire/packet.h"
 
 // The packets are copied by the kernel to this process, so the gateway's loop has no part in it and cannot be slowed.
 namespace hitless::cli {
@@ -18,27 +17,26 @@ namespace {
 
 constexpr int kBufferSize = 32 * kMiB;
 constexpr int kBatchDelayMs = 50;
+constexpr Duration kLastBatchWithin = 3 * kBatchDelayMs * 1ms;
 
 using Handle = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
-using Flow = std::tuple<IpAddress, uint16_t, uint16_t>;  // the peer's address and SCTP port, and ours
 
-std::set<Flow> FlowsOf(const Json& associations) {
-  std::set<Flow> flows;
-  for (const Json& each : associations) {
-    for (const Json& path : each.at("paths")) {
-      const IpAddress address = IpAddress::Parse(Text(path.at("address"))).value_or(IpAddress{});
-      flows.emplace(address, each.at("peer_port"), each.at("local_port"));
-    }
-  }
-  return flows;
-}
+struct Tally {
+  size_t kept = 0;
+  size_t undecided = 0;
+};
 
-bool BelongsTo(const std::set<Flow>& flows, ByteView packet) {
-  const auto ip = wire::IpHeaders::Parse(packet);
-  if (!ip || packet.size() < ip->size() + wire::CommonHeader::kSize) return false;
-  const auto sctp = wire::CommonHeader::Read(packet.subspan(ip->size()));
-  return flows.contains({ip->source, sctp.source_port, sctp.destination_port}) ||
-         flows.contains({ip->destination, sctp.destination_port, sctp.source_port});
+// A peer that is down is worth waiting for, and so is the first one on a listener.
+absl::StatusOr<CaptureChoice> Choose(const host::Config& config, const Selection& selection) {
+  if (selection == Selection{}) return CaptureChoice(config, selection, Json::array(), Json::array());
+  // This list comes first, so that an association which opens between the two is in neither or in the chosen ones.
+  const absl::StatusOr<Json> all = CaptureChoice::IsShownByPackets(selection) ? Json::array() : Select(config, {});
+  const absl::StatusOr<Json> chosen = all.ok() ? Select(config, selection) : all;
+  if (!chosen.ok()) return chosen.status();
+  const bool is_listener = std::ranges::count(config.node.sctp.listeners, selection.port, &sctp::Listener::port) > 0;
+  if (chosen->empty() && (!selection.ids.empty() || (selection.peer.empty() && !is_listener)))
+    return absl::NotFoundError("no association matches; `hitless associations` lists them");
+  return CaptureChoice(config, selection, *chosen, *all);
 }
 
 // The frame as it will cross the wire, which may be as several.
@@ -80,19 +78,21 @@ absl::StatusOr<Handle> Open(const host::Config& config) {
       fmt::format("cannot capture on {}, which needs CAP_NET_RAW: {}", device, pcap_geterr(handle.get())));
 }
 
-// Without `flows` it keeps every packet. Returns how many it kept.
-absl::StatusOr<size_t> Record(pcap_t* handle, pcap_dumper_t* file, const std::optional<std::set<Flow>>& flows,
-                              const CaptureOptions& options) {
+absl::StatusOr<Tally> Record(pcap_t* handle, pcap_dumper_t* file, CaptureChoice& choice,
+                             const CaptureOptions& options) {
   const host::FileDescriptor stop_signals = host::CatchSignals({SIGTERM, SIGINT});
   const int link = pcap_datalink(handle);
   const size_t link_header = link == DLT_EN10MB ? 14 : link == DLT_LINUX_SLL ? 16 : 0;
-  const Instant end = options.seconds > 0 ? host::Now() + FromSeconds(options.seconds) : kNever;
+  Instant end = options.seconds > 0 ? host::Now() + FromSeconds(options.seconds) : kNever;
   const size_t limit = options.packets > 0 ? options.packets : SIZE_MAX;
-  size_t kept = 0;
-  for (int result = 0; kept < limit && host::Now() < end;) {
-    std::array<pollfd, 2> watched = {{{stop_signals.get(), POLLIN}, {pcap_get_selectable_fd(handle), POLLIN}}};
+  fmt::print(stderr, "Capturing. Ctrl-C ends it.\n");
+  Tally tally;
+  // The kernel hands packets over in batches, so the last ones come after the end.
+  for (int result = 0; tally.kept < limit && host::Now() - kLastBatchWithin < end;) {
+    const int signals = host::Now() < end ? stop_signals.get() : -1;
+    std::array<pollfd, 2> watched = {{{signals, POLLIN}, {pcap_get_selectable_fd(handle), POLLIN}}};
     poll(watched.data(), watched.size(), result == 1 ? 0 : kBatchDelayMs);
-    if (watched[0].revents) break;
+    if (watched[0].revents) end = host::Now();
     pcap_pkthdr* header = nullptr;
     const uint8_t* frame = nullptr;
     result = pcap_next_ex(handle, &header, &frame);
@@ -101,12 +101,14 @@ absl::StatusOr<size_t> Record(pcap_t* handle, pcap_dumper_t* file, const std::op
     if (ferror(pcap_dump_file(file))) break;
     if (result == 0 || header->caplen < link_header) continue;
     for (const ByteView sent : AsSent({frame, header->caplen}, link_header)) {
-      if (kept == limit || (flows && !BelongsTo(*flows, sent.subspan(link_header)))) continue;
+      const CaptureChoice::Fate fate = choice.Judge(sent.subspan(link_header));
+      tally.undecided += fate == CaptureChoice::Fate::kUndecided;
+      if (tally.kept == limit || fate != CaptureChoice::Fate::kKept) continue;
       Dump(file, header->ts, sent);
-      ++kept;
+      ++tally.kept;
     }
   }
-  if (pcap_dump_flush(file) == 0 && !ferror(pcap_dump_file(file))) return kept;
+  if (pcap_dump_flush(file) == 0 && !ferror(pcap_dump_file(file))) return tally;
   return absl::DataLossError("cannot write all of " + options.file);
 }
 
@@ -116,13 +118,8 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
   if (options.file == "-" && format == Format::kJson) {
     return absl::InvalidArgumentError("--json needs a file for --write");
   }
-  std::optional<std::set<Flow>> flows;
-  if (selection != Selection{}) {
-    const absl::StatusOr<Json> associations = Select(config, selection);
-    if (!associations.ok()) return associations.status();
-    if (associations->empty()) return absl::NotFoundError("no association matches; `hitless associations` lists them");
-    flows = FlowsOf(*associations);
-  }
+  absl::StatusOr<CaptureChoice> choice = Choose(config, selection);
+  if (!choice.ok()) return choice.status();
   const absl::StatusOr<Handle> handle = Open(config);
   if (!handle.ok()) return handle.status();
   // It holds subscribers' messages. A file that is there already may have been open to all.
@@ -134,13 +131,22 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
       pcap_dump_open(handle->get(), options.file.c_str()), pcap_dump_close);
   if (!file) return absl::UnavailableError(pcap_geterr(handle->get()));
 
-  fmt::print(stderr, "Capturing. Ctrl-C ends it.\n");
-  const absl::StatusOr<size_t> kept = Record(handle->get(), file.get(), flows, options);
-  if (!kept.ok()) return kept.status();
+  const absl::StatusOr<Tally> tally = Record(handle->get(), file.get(), *choice, options);
+  if (!tally.ok()) return tally.status();
   pcap_stat statistics{};
   pcap_stats(handle->get(), &statistics);
-  format == Format::kJson ? PrintJson({{"file", options.file}, {"packets", *kept}, {"missed", statistics.ps_drop}})
-                          : fmt::print(stderr, "Wrote {} packets, and missed {}.\n", *kept, statistics.ps_drop);
+  const size_t missed = statistics.ps_drop + tally->undecided;
+  format == Format::kJson
+      ? PrintJson({{"file", options.file}, {"packets", tally->kept}, {"missed", missed}})
+      : fmt::print(stderr, "Wrote {} packets, and missed {} at this machine.\n", tally->kept, missed);
+  if (tally->undecided > 0) {
+    fmt::print(stderr,
+               "{} of those missed are of associations that opened meanwhile, and may match. A choice by --peer and "
+               "--port alone takes those in.\n",
+               tally->undecided);
+  }
+  if (!config.node.pair.single)
+    fmt::print(stderr, "What passes {} is not in the file, so capture there too.\n", config.mate().name);
   return Exit::kDone;
 }
 

@@ -10,7 +10,10 @@
 #include "host/arbiter/arbiter.h"
 #include "host/config/objections.h"
 #include "host/config/parts.h"
+#include "host/kernel/inspection.h"
+#include "host/kernel/leftovers.h"
 #include "host/streams/credentials.h"
+#include "host/system/socket.h"
 
 namespace hitless::cli {
 namespace {
@@ -49,6 +52,41 @@ void WarnOfNeededRestart(const host::Config& config) {
              fmt::join(fixed, ", "));
 }
 
+// If it cannot be asked, the file of its socket still shows that it may be there.
+bool MayBeRunning(const host::Config& config) {
+  for (const host::AdminClient& client :
+       {host::AdminClient::Local(config), host::AdminClient::Remote(config, config.self())}) {
+    const absl::StatusOr<Json> status = ParseReply(client.Query("/status"));
+    if (status.ok() && status->is_object()) return status->value("pair", Json()) == config.pair;
+  }
+  std::error_code unseen;
+  return exists(config.admin_socket(), unseen) || unseen;
+}
+
+// What another pair on this machine has taken. The file may also be meant for another machine.
+std::vector<std::string> FindClashes(const host::Config& config) {
+  const host::Machine& self = config.self();
+  std::vector<std::string> clashes;
+  for (const std::string& table : host::kernel::TablesOfOtherPairs(host::KernelPart(config))) {
+    clashes.push_back(fmt::format(
+        "another pair has one of the service addresses on this machine, as its nftables table {} shows. Give each "
+        "pair addresses of its own, or run `hitless clean` if that pair is gone",
+        table));
+  }
+  if (!host::kernel::IsLocalAddress(self.management) || MayBeRunning(config)) return clashes;
+  std::vector<std::pair<host::SocketAddress, int>> sockets = {{{self.management, config.ports.admin}, SOCK_STREAM}};
+  for (const IpNetwork& service : self.service)
+    sockets.push_back({{service.address, config.ports.sctp_udp}, SOCK_DGRAM});
+  for (const auto& [address, type] : sockets) {
+    if (host::BindSocket(address, type).ok() || errno != EADDRINUSE) continue;
+    clashes.push_back(fmt::format(
+        "another process is using {}. Each pair needs service addresses of its own, and on a shared machine ports of "
+        "its own too: see --instance of `hitless init`",
+        address.ToString()));
+  }
+  return clashes;
+}
+
 }  // namespace
 
 // Loading has checked all that can be pinned to a line. This tries what only its user can judge.
@@ -58,6 +96,7 @@ Outcome Check(const host::Config& config) {
   if (!config.node.pair.single) status.Update(host::arbiter::Connect(host::ArbiterPart(config)).status());
   if (config.bgp && geteuid() == 0) status.Update(BirdConfiguration({&config, 1}, config.self().management).status());
   if (objections.empty() && !status.ok()) objections.emplace_back(status.message());
+  if (objections.empty()) objections = FindClashes(config);
   if (!objections.empty()) return absl::InvalidArgumentError(fmt::to_string(fmt::join(objections, "\n")));
   WarnOfRefusedMonitors(config);
   WarnOfFilesForRootOnly(config);

@@ -12,6 +12,7 @@
 
 #include "host/kernel/fence.h"
 #include "host/kernel/interface.h"
+#include "host/kernel/kept_tables.h"
 
 namespace hitless::host::kernel {
 namespace {
@@ -73,6 +74,13 @@ absl::Status RemoveStaleFences(const Config& config, EventLog& log) {
               fmt::format("Removed the fence and rules of {}, which guarded this node's addresses.", table));
   }
   return absl::OkStatus();
+}
+
+std::vector<std::string> TablesOfOtherPairs(const Config& config) {
+  if (!KeptTables::AreInstalled({.table = TableName(config)}).has_value()) return {};  // libnftables would exit.
+  std::vector<std::string> tables = FindStaleTables(config);
+  std::erase(tables, TableName({.pair = config.pair, .side = Other(config.side)}));
+  return tables;
 }
 
 void RestoreInterfaces(const Config& config) {

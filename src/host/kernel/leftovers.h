@@ -13,6 +13,9 @@ namespace hitless::host::kernel {
 // fence from interfaces that we no longer use. No gateway with those addresses may be running.
 absl::Status RemoveStaleFences(const Config& config, EventLog& log);
 
+// The tables of other pairs that guard one of our service addresses. None, if we may not look.
+std::vector<std::string> TablesOfOtherPairs(const Config& config);
+
 // Gives the neighbour timers of our interfaces Linux's defaults again, unless somebody else has changed them since.
 void RestoreInterfaces(const Config& config);
 

@@ -1,5 +1,7 @@
 # A send that an old WAL forgot took a new send's TSN
 
+The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
+
 Review: B11. Found by an outside review. Status: a limit.
 
 **How it showed.** In 2 of 12,000 `rollback` seeds, with packets delayed by seconds, an accepted send was neither delivered nor reported.

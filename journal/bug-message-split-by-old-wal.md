@@ -1,5 +1,7 @@
 # A message whose fragments an old WAL had split was in no spool
 
+The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
+
 Review: B12 (L14). Found by an outside review. Status: mended.
 
 **How it showed.** Both nodes hold a message's first fragment, which is SACKed. The standby pauses, and the primary resumes from a WAL that was put back to before that fragment.

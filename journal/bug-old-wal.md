@@ -1,5 +1,7 @@
 # After an old WAL, things vanished without a word
 
+The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
+
 Review: B11. Found by an outside review. Status: mended.
 
 A WAL that has lost its last second looks like one whose machine lost power a second earlier. What it forgot cannot be brought back. But we claimed more than we knew, in five ways.

@@ -1,5 +1,7 @@
 # One peer's false SACK ended every association
 
+The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
+
 Review: B17, X2. Found by an outside review. Status: mended.
 
 **How it showed.** After a resumption from the WAL, a peer acknowledged a TSN that had never been sent. All associations of all peers were aborted.

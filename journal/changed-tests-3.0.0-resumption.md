@@ -27,3 +27,6 @@
 | Nineteen mutants of the comparison, probation, the witness mark and 1.0.0's resumption | Some test kills each. | Deleted with their code. `wal-is-resumed-by-any-store` now strikes the note's home. | `long-silent-member-trusts-the-arbiter` and `manifest-is-not-read` are new. |
 | `RecycledFile.*` and `WalTest.TwoWalsInOneFolderAreRefusedAndLeftAlone` | The same as now. | The same. | Their setup removes the manifest, where it removed a mark or needed none. |
 | `has_hole` in `tests/promises/faults/wal_copies.py` | A copy has a hole if a marked file lacks its parity. | The same for a file that the manifest names, or if that is absent. | It reads the evidence that replaced the marks. |
+| The promises' scenario `resume-both`, its two power cuts | No association ends. | Associations may end if that is reported, and nothing is lost or repeated. | That is the new demand. Its three crashes still excuse no restart. |
+| `notices`, its last step | `WalResumed` comes once after a power cut of both machines. | `Lost` comes once, and `WalResumed` never. | It demands the new notice as exactly. |
+| `moved-arbiter` | After the arbiter has moved beside a full disk, a power cut of both ends no association. | A crash of both processes ends none. | It still demands that the move leaves the WAL resumable. `moved-arbiter-alone` keeps the power cut. |

@@ -36,6 +36,8 @@ A lease would stop every lone primary of a fleet 15 s after it has lost a site a
 
 ## Two logs that have both forgotten
 
+This is no limit any more. A site that loses power need not keep its associations, so [nothing resumes without proof](proof-only.md).
+
 Both machines of a pair lose power, and both return with a whole log that ends at the same stamp, beyond the record's mark.
 
 1. The power failed at that stamp.

@@ -1,5 +1,7 @@
 # A WAL that is a moment old
 
+The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
+
 [A later rule](resumption.md) has replaced much of this.
 
 **Decision.** A primary that restarts resumes from its WAL, though that may have lost its last second. Each association is then on

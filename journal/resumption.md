@@ -1,5 +1,7 @@
 # A log is resumed only on evidence from outside its disk
 
+The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
+
 Each node notes in memory what it has revealed, and which mate may have revealed more. After a crash of one or both processes those notes prove a log the latest, so the resumption is as exact as a takeover.
 After a boot, a log that only one machine wrote is spooled, and one that both shared to the end is resumed on probation.
 

@@ -1,5 +1,7 @@
 # Two disks, one log
 
+The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
+
 Both machines always write the same log, and a WAL runs on through every change of role. Output waits for both memories and for the first disk that counts, and for the second unless that is 2 ms behind.
 After both machines have died they compare their logs, so a primary that returns alone no longer resumes.
 

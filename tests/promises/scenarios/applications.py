@@ -80,7 +80,7 @@ SCENARIOS = {
             "lose_address; paths down; switchover; unspoil; paths up",
             "double; off standby; until wal primary; power primary 0.2; tells 1 lost; on standby",
             "double; off standby; until wal primary; kill primary keep 0.2; wait 1; tells 0 wal resumed; tells 0 lost; on standby",
-            "double; off primary standby; on primary; on standby; tells 1 wal resumed",
+            "double; off primary standby; on primary; on standby; tells 1 lost; tells 0 wal resumed",
         ],
         seconds=0,
         multihomed="planes",

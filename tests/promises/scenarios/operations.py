@@ -126,15 +126,15 @@ SCENARIOS = {
     **{
         name: Scenario(
             [
-                f"inside primary sync -f $STATE; may_stall; disk primary full; move_arbiter; wait 3; disk primary emptied; until protected - 30; wait 2; off primary standby; on primary; {then}"
+                f"inside primary sync -f $STATE; may_stall; disk primary full; move_arbiter; wait 3; disk primary emptied; until protected - 30; wait 2; {then}"
             ],
             seconds=0,
             churners=0,
             profiles=PATIENT,
         )
         for name, then in (
-            ("moved-arbiter", "on standby; until protected - 8"),
-            ("moved-arbiter-alone", "double; until leads primary; on standby"),
+            ("moved-arbiter", "crash primary standby; start primary standby; until protected - 8"),
+            ("moved-arbiter-alone", "off primary standby; on primary; double; until leads primary; on standby"),
         )
     },
     "export": Scenario(
@@ -190,7 +190,7 @@ SCENARIOS = {
         churners=0,
         whole_within=10,
     ),
-    # Both lose power, and the versions cannot compare their logs. The spools are read after the upgrade.
+    # Both lose power in mid-upgrade. The spools are read after the upgrade.
     "upgrade-resume": Scenario(
         [
             "double; deafen; wait 0.5; off primary; wait 0.03-0.08; off standby; on primary; on standby; wait 4; "

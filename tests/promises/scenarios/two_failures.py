@@ -66,16 +66,22 @@ SCENARIOS = {
         churners=0,
         quiet=10,
     ),
-    # Peers that wait keep their associations when both machines die and return.
+    # Peers that wait keep their associations when both processes die and return. A power cut ends them, and loses nothing.
     "resume-both": Scenario(
         [
-            f"may_stall; backlog 10 2000; {f}; read"
-            for f in (
-                "crash primary standby; start standby primary",
-                "off primary standby; on primary; on standby",
-                "stop primary; logs standby takeover; wait 0.001-0.01; crash primary standby; start primary standby",
-                "disk primary full; wait 3; crash primary standby; disk primary emptied; start primary standby",
-                "off primary standby; on standby; wait 1; on primary",
+            f"{excuse}; backlog 10 2000; {f}; read"
+            for excuse, f in (
+                ("may_stall", "crash primary standby; start standby primary"),
+                ("double", "off primary standby; on primary; on standby"),
+                (
+                    "may_stall",
+                    "stop primary; logs standby takeover; wait 0.001-0.01; crash primary standby; start primary standby",
+                ),
+                (
+                    "may_stall",
+                    "disk primary full; wait 3; crash primary standby; disk primary emptied; start primary standby",
+                ),
+                ("double", "off primary standby; on standby; wait 1; on primary"),
             )
         ],
         seconds=0,

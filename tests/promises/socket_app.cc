@@ -1,4 +1,5 @@
-// A program for SCTP sockets, to be run under `hitless exec`. It answers M3UA's ASP Up, and then every message.
+// A program for SCTP sockets, to be run under `hitless exec --finished-by call`.
+// It answers M3UA's ASP Up, and then every message.
 // With style=threads each association has a socket and a thread. With style=loop one thread reads a one-to-many socket,
 // and puts each message by for a while; other threads answer. SIGUSR1 is a crash.
 // With style=mapped it is as with threads, but has a shared mapping, and so effects that cannot be seen.
@@ -19,6 +20,9 @@
 #include <vector>
 
 #include "common.h"
+
+extern "C" [[gnu::weak]] uint64_t hitless_last_read();
+extern "C" [[gnu::weak]] void hitless_done(uint64_t read);
 
 namespace {
 
@@ -57,6 +61,7 @@ struct Request {
   int socket;
   sctp_assoc_t association;
   Record read;
+  uint64_t number = hitless_last_read();
 };
 
 uint32_t ConnOf(const sockaddr_in& peer) { return (ntohl(peer.sin_addr.s_addr) & 0xff) << 16 | ntohs(peer.sin_port); }
@@ -80,6 +85,7 @@ void Answer(const Request& request, bool one_to_many) {
   sent.time = Now();
   const uint64_t index = Add(sent);  // first, in case this process is killed
   sent.flags = Send(request, answer, read.stream, Protocol(id)) ? kSendAccepted : kSendRefused;
+  hitless_done(request.number);
   sent.aux = Now();
   Rewrite(index, sent);
   // The peer closes even churning ports, and the program odd ones.

@@ -88,6 +88,18 @@ foreach(defect FREE_AT_ONCE STANDBY_ALONE_REPLICATES COMPACT_AT_ONCE)
   commits_test(catches_${name} ${defect})
 endforeach()
 
+# What becomes of a message under `hitless exec`. The first argument bounds the programs.
+function(receipts_test name)
+  model_test(${name} 3 0 0 ${ARGN})
+  set_tests_properties(model.${name} PROPERTIES ENVIRONMENT MODEL=receipts)
+endfunction()
+
+receipts_test(each_read_is_open_answered_or_set_aside)
+foreach(defect ANSWER_LEAVES_ITS_ENTRY READ_IS_CONSUMED_WITHOUT_AN_ENTRY EFFECT_EXPOSES_NOTHING DEPOSED_PROGRAM_LIVES_ON)
+  string(TOLOWER ${defect} name)
+  receipts_test(catches_${name} ${defect})
+endforeach()
+
 # Who owns a mailbox. The first argument bounds each instance's bids.
 model_test(ownership_is_never_revived 4 0 0)
 model_test(catches_bids_that_share_a_name 4 0 0 BIDS_SHARE_A_NAME)

@@ -29,3 +29,4 @@
 | `exec_sidecar/balance_test`, most of `reads_test`, two of `forwards_test` | The rules of the guess, of parking, and of superseded answers. | Deleted with those. `contract_test`, `uplink_test` and `forwards_test` have the new rules. | |
 | `exec_sidecar/uplink_test` | A doubtful commit marks its reads. | It consumes them, and puts them into the table. | The order of the parts is checked as before. |
 | `mutants/exec_sidecar.toml` | Twelve bugs of the guess. | Twelve of the receipts. | |
+| `promises`: the scenarios `exec*` | With no contract, a death sets aside one answered message beside each unanswered one, and three for each thread with effects. | Under `call`, one for each thread. | Stricter for the programs with effects. For the others a thread may now die between its answer and its call, and unanswered messages excuse nothing. |

@@ -29,6 +29,7 @@ The price is paid by a program with an unknown protocol and no contract. All of 
 - **An exit is no receipt,** since a signal's handler may exit amid a message. But with no contract an orderly exit sets nothing aside, or each run of a tool would raise an alarm. Its reads are in doubt among the copies.
 - **A deposed program is killed, and `hitless exec` exits.** To start it again in place would need a new filter, fence and shared memory, and every other end of a program needs a supervisor already. The old rule lifted the ban on effects once the program rested, so a twin that had put a message on a timer stored it after its successor had.
 - **A step may hold a send buffer of answers,** and no longer 256 KiB. That is what the gateway's reserve is sure to take. To hold 4 MiB regardless would let a send return that the gateway then refuses.
+- **A crash undoes no step that has the receipt of an earlier read** which could not be given again. That read would be set aside though it is finished. The step is committed, and its own reads are then open.
 
 ## What we guessed wrong
 

@@ -313,6 +313,14 @@ bool Commits::TakeBackOffers() {
   return has_any;
 }
 
+// To undo the last step would put such a read in doubt, though it is finished.
+bool Commits::HasReceiptOfEarlierRead() const {
+  return std::ranges::any_of(context_.receipts.open().all(), [](const auto& entry) {
+    const OpenReads::Read& read = entry.second;
+    return read.has_receipt && !read.may_repeat && read.place == OpenReads::Read::Place::kTable;
+  });
+}
+
 // A program that lives on may yet have an effect, so only a dead one's reads can be undone.
 void Commits::Conclude(Parted parted) {
   const bool has_ended = parted != Parted::kLivesOn;
@@ -326,8 +334,8 @@ void Commits::Conclude(Parted parted) {
   died_at_ = kNever;
   if (!context_.can_commit()) return;
   const bool is_last_read_to_blame = may_have_died_of_read_ && context_.receipts.IsLastReadToBlame();
-  const bool undoes =
-      has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit && !TakeBackOffers();
+  const bool undoes = has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit &&
+                      !TakeBackOffers() && !HasReceiptOfEarlierRead();
   if (undoes && has_uncommitted_reads_) {
     Undo(is_last_read_to_blame);
     void_ = {committed_, parted == Parted::kDied ? UINT64_MAX : context_.commons.steps++};

@@ -92,6 +92,7 @@ class Commits {
   bool HasRepeatable() const;
   void TakeBegunAsRead();
   bool TakeBackOffers();
+  bool HasReceiptOfEarlierRead() const;
   void PollSafety();
   void SetFreshReadsAside();
   void Undo(bool is_last_read_to_blame);

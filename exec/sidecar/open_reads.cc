@@ -177,6 +177,8 @@ void OpenReads::Remove(Id id, End end, bool is_deleted) {
   if (found == reads_.end()) return;
   const Read& read = found->second;
   on_end_(id, read, end);
+  // Without this answer a successor would wait in vain, so it must forward the request again.
+  if (const Read* const request = Find(read.request); request && request->answer == id) ForgetForward(read.request);
   if (!is_deleted) ForgetForward(id), NoteChange(id, read);
   const Id answer = read.answer;
   bytes_ -= read.message.payload.size();

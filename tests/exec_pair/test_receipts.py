@@ -58,6 +58,23 @@ def test_an_answered_message_is_not_set_aside_with_one_that_is_held(run, peer, p
     assert (answers_of_a_successor(run, peer, association), aside.payloads()) == ([b"answered"], [b"held"])
 
 
+@pytest.mark.parametrize("contract", [BY_ECHO, BY_CALL], ids=["answer", "call"])
+def test_a_crash_over_the_next_message_undoes_no_receipt(run, peer, port, aside, contract):
+    text = f"""
+ours = listening().accept()[0]
+stored, read = ours.recv(100), last_read()
+select.select([ours], [], []); print(flush=True)
+ours.send(stored); {contract == BY_CALL} and done(read)
+ours.recv(100); os.abort()
+"""
+    first, association = run(text, *contract), peer.connect(port)
+    for each in b"stored", b"next":
+        peer.send(association, each)
+    first.wait(TIMEOUT_S)
+    assert answers_of_a_successor(run, peer, association) + aside.payloads() == [b"stored", b"next"]
+    assert b"stored" in peer.got()
+
+
 def test_a_restart_sets_nothing_aside_for_a_timer_of_the_runtime(run, peer, port, aside):
     """One of Erlang's schedulers does that by chance."""
     first, association = run(ECHO % "ours.send(message); time.sleep(100)", *BY_ECHO), peer.connect(port)

@@ -272,6 +272,17 @@ TEST_F(UplinkTest, AForwardEntersTheTableWithItsWriteAndLeavesWithItsRequestAndI
   EXPECT_EQ(gateway.requests.back(), "x-3");
 }
 
+TEST_F(UplinkTest, AForwardLeavesTheTableWithAnAnswerThatNobodyCanRead) {
+  const OpenReads::Id request = ReadRequest("relayed");
+  WriteTo(*second, 'f');
+  second->dues.writes.back().forwards = request;
+  const OpenReads::Id answer = open.AddUnread({.message = {.association = 2, .payload = {1}}, .request = request});
+  CommitClean();
+  open.Drop(answer);
+  CommitClean();
+  EXPECT_FALSE(Inherited().at(request).forward);
+}
+
 // The sidecar dies after so many of the gateway's commits.
 class UplinkPartsTest : public UplinkTest, public testing::WithParamInterface<size_t> {};
 

@@ -95,7 +95,7 @@ function(receipts_test name)
 endfunction()
 
 receipts_test(each_read_is_open_answered_or_set_aside)
-foreach(defect ANSWER_LEAVES_ITS_ENTRY READ_IS_CONSUMED_WITHOUT_AN_ENTRY EFFECT_EXPOSES_NOTHING DEPOSED_PROGRAM_LIVES_ON)
+foreach(defect ANSWER_LEAVES_ITS_ENTRY CONSUMED_READ_HAS_NO_ENTRY EFFECT_EXPOSES_NOTHING DEPOSED_PROGRAM_LIVES_ON)
   string(TOLOWER ${defect} name)
   receipts_test(catches_${name} ${defect})
 endforeach()

@@ -31,7 +31,7 @@ inline Commit(exposes) {
 #endif
        state[m] = FINISHED
     :: state[m] == READ ->
-#ifdef DEFECT_READ_IS_CONSUMED_WITHOUT_AN_ENTRY
+#ifdef DEFECT_CONSUMED_READ_HAS_NO_ENTRY
        place[m] = GONE
 #else
        place[m] = (exposes || place[m] == EXPOSED -> EXPOSED : REPEATABLE)

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "preload/calls.h"
+#include "preload/epolls.h"
 #include "preload/polls.h"
 
 namespace {
@@ -27,6 +28,13 @@ void NoteWait(int count, const fd_set* readable) {
 int WithErrors(pollfd* watches, nfds_t count, int ready) {
   for (pollfd& watch : std::span(watches, ready > 0 ? count : 0)) {
     if (watch.revents != 0 && HasOnlyErrorLeft(watch.fd)) watch.revents |= POLLERR;
+  }
+  return ready;
+}
+
+int WithErrors(int epoll, epoll_event* events, int ready) {
+  for (epoll_event& event : std::span(events, HasCommons() ? std::max(ready, 0) : 0)) {
+    if (HasOnlyErrorLeft(WatchedBy(epoll, event.data))) event.events |= EPOLLERR;
   }
   return ready;
 }
@@ -56,18 +64,23 @@ int pselect(int count, fd_set* readable, fd_set* writable, fd_set* failed, const
   NoteWait(count, readable);
   return HITLESS_NEXT(pselect)(count, readable, writable, failed, timeout, mask);
 }
+int epoll_ctl(int epoll, int operation, int descriptor, epoll_event* event) noexcept {
+  const int result = HITLESS_NEXT(epoll_ctl)(epoll, operation, descriptor, event);
+  if (result == 0 && operation != EPOLL_CTL_DEL) NoteWatch(epoll, descriptor, event->data);
+  return result;
+}
 // What an epoll watches cannot be seen cheaply, so any is taken for the program's own loop.
 int epoll_wait(int epoll, epoll_event* events, int count, int timeout) {
   EndWork();
-  return HITLESS_NEXT(epoll_wait)(epoll, events, count, timeout);
+  return WithErrors(epoll, events, HITLESS_NEXT(epoll_wait)(epoll, events, count, timeout));
 }
 int epoll_pwait(int epoll, epoll_event* events, int count, int timeout, const sigset_t* mask) {
   EndWork();
-  return HITLESS_NEXT(epoll_pwait)(epoll, events, count, timeout, mask);
+  return WithErrors(epoll, events, HITLESS_NEXT(epoll_pwait)(epoll, events, count, timeout, mask));
 }
 int epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout, const sigset_t* mask) {
   EndWork();
-  return HITLESS_NEXT(epoll_pwait2)(epoll, events, count, timeout, mask);
+  return WithErrors(epoll, events, HITLESS_NEXT(epoll_pwait2)(epoll, events, count, timeout, mask));
 }
 
 // What _FORTIFY_SOURCE makes of poll and ppoll.

@@ -10,6 +10,7 @@
 #include "replay/reset.h"
 #include "sidecar/addresses.h"
 #include "sidecar/reads.h"
+#include "sidecar/sequence_numbers.h"
 #include "sidecar/system.h"
 
 namespace hitless::exec {
@@ -142,7 +143,7 @@ struct Association : std::enable_shared_from_this<Association> {
   // Of the writes that may be parts of an answer:
   uint32_t late_parts = 0;    // in the second half of a handover
   bool has_streamed = false;  // then, whatever stall has come since
-  std::vector<uint16_t> next_ssn;
+  SequenceNumbers sequence_numbers;
 
   Unread unread = Unread::kSetAside;
   std::deque<client::Event> waiting;  // not yet given to the socket

@@ -98,6 +98,9 @@ bool Inflow::IsForProgram(Association& association, uint64_t sequence, client::M
 void Inflow::Deliver(Association& association, client::Event& event) {
   Socket* const socket = association.socket;
   auto* message = std::get_if<client::Message>(&event.what);
+  const uint16_t ssn = !message || message->unordered ? 0
+                       : event.sequence != 0 ? association.sequence_numbers.Take(message->stream, event.sequence)
+                                             : context_.receipts.SsnOf(message->name);
   if (message && !IsForProgram(association, event.sequence, *message)) message = nullptr;
   if (message && context_.resets.Withholds(association, *message)) message = nullptr;
   if (message && IsAnswer(message->payload) && !context_.answers.Readdress(association, event.sequence, *message))
@@ -130,6 +133,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
     if (association.replay) association.replay->OnArriving(message->payload);
     Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
     Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);
+    record.header.info.sinfo_ssn = ssn;
     record.header.info.sinfo_tsn = static_cast<uint32_t>(message->name.tsn);
     record.sequence = event.sequence;
     record.name = message->name;

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/codec.h"
 #include "base/time.h"
 #include "sidecar/contract.h"
 
@@ -30,12 +31,14 @@ class OpenReads {
     bool is_diameter = false;
     uint8_t deaths = 0;  // of programs that had read it
     Id request = 0;      // If it answers a relay's forward: the read that this was made for, and with which it ends.
+    uint16_t ssn = 0;
 
     static void Fields(auto& self, auto&& visit) {
       auto& message = self.message;
       visit(message.name.lineage, message.name.local_tag, message.name.peer_tag, message.name.tsn, message.stream,
             message.payload_protocol, message.unordered, message.payload, self.peer_address, self.peer_port,
-            self.local_port, self.time, self.may_repeat, self.is_diameter, self.deaths, self.request);
+            self.local_port, self.time, self.may_repeat, self.is_diameter, self.deaths, self.request,
+            Appended(self.ssn));
     }
   };
   // The Diameter request that a relay has sent for a read. It has an entry of its own.

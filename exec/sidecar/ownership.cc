@@ -28,6 +28,10 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   context_.replays.OnResumed();
   context_.commons.muted = false;
   for (const client::Up& up : resumed.associations) context_.lifecycle.OnUp(up, 0, /*inherited=*/true);
+  for (const client::Entry& entry : resumed.table) {
+    if (const AssociationRef owner = context_.associations.Find(entry.association))
+      owner->sequence_numbers.Inherit(entry);
+  }
   context_.receipts.Inherit(resumed.table);
   context_.lifecycle.CatchUp([this] {
     is_caught_up_ = true;

@@ -97,6 +97,11 @@ bool Receipts::MayGiveAgain(const client::Message& message) {
   return false;
 }
 
+uint16_t Receipts::SsnOf(const client::MessageName& unread) const {
+  const Read* const read = open_.Find(open_.FindUnread(unread));
+  return read ? read->ssn : 0;
+}
+
 bool Receipts::IsSuspect(const Association& association, uint64_t sequence, const client::MessageName& name) const {
   const Read* const read = sequence == 0 ? open_.Find(open_.FindUnread(name)) : nullptr;
   const uint8_t deaths = sequence != 0 ? association.reads.DeathsOver(sequence) : read ? read->deaths : 0;
@@ -106,6 +111,7 @@ bool Receipts::IsSuspect(const Association& association, uint64_t sequence, cons
 void Receipts::KeepAnswer(const Association& association, const client::Message& answer, Id request) {
   OpenReads::Stored stored = StoredFrom(association.up, answer);
   stored.request = request;
+  stored.ssn = association.sequence_numbers.LastOf(answer.stream);
   open_.AddUnread(std::move(stored));
 }
 
@@ -115,7 +121,7 @@ void Receipts::KeepCopy(const Association& association, const client::Message& m
 
 Contract::Terms Receipts::TermsOf(const Record& record, Protocol protocol) const {
   const Association& association = *record.association;
-  if (context_.resets.Settles(protocol)) return Contract::Terms::Exempt();
+  if (context_.resets.Settles(association, protocol)) return Contract::Terms::Exempt();
   Contract::Terms terms = context_.settings.contract.TermsOfRead(protocol, association.up.association, record.payload,
                                                                  record.header.serial);
   terms.may_repeat &= record.sequence == 0 || !association.reads.WasBegun(record.sequence);
@@ -132,6 +138,7 @@ Receipts::Id Receipts::OnRead(Record& record, Protocol protocol) {
   const bool is_followed = is_request && !association.lost && (terms.may_repeat || record.sequence == 0);
   OpenReads::Stored stored = StoredFrom(association.up, record.TakeMessage());
   stored.is_diameter = is_request;
+  stored.ssn = record.header.info.sinfo_ssn;
   stored.request = request;
   Id id = 0;
   if (association.lost) {

@@ -31,6 +31,7 @@ class Receipts {
   void Inherit(const client::Entries& table);  // after the associations
   // For a message that comes from the table, and so has no sequence number. If not, it has been set aside.
   bool MayGiveAgain(const client::Message& message);
+  uint16_t SsnOf(const client::MessageName& unread) const;
   bool IsSuspect(const Association& association, uint64_t sequence, const client::MessageName& name) const;
   // It is an answer that will be shown on another link. The table has it until its request is finished.
   void KeepAnswer(const Association& association, const client::Message& answer, Id request);

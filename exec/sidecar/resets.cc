@@ -18,8 +18,9 @@ bool HasSession(const Transcript& transcript) {
 
 }  // namespace
 
-bool Resets::Settles(Protocol protocol) const {
-  return IsRan(protocol) && context_.settings.on_succession != OnSuccession::kKeep;
+bool Resets::Settles(const Association& association, Protocol protocol) const {
+  return IsRan(protocol) && IsRan(association.transcript.protocol()) &&
+         context_.settings.on_succession != OnSuccession::kKeep;
 }
 
 bool Resets::Inherit(Association& association) {
@@ -68,7 +69,8 @@ void Resets::OnArrival(Association& association, const client::Message& message)
 void Resets::Identify(Association& association, const client::Message& message) {
   if (association.transcript.protocol() != Protocol::kNone) return;
   const Protocol protocol = association.ProtocolOf(context_.settings.replay, message.payload, message.payload_protocol);
-  const bool lacks_opening = IsRan(protocol) && Classify(protocol, message.payload).kind != Move::Kind::kRequest;
+  const bool lacks_opening = IsRan(protocol) && StatedSizeOfRan(message.payload) == message.payload.size() &&
+                             Classify(protocol, message.payload).kind != Move::Kind::kRequest;
   if (!lacks_opening && protocol != Protocol::kUnreplayable) return;
   if (lacks_opening) association.reset.emplace(protocol, association.transcript);
   Close(association, "has had an opening exchange that cannot be replayed");

@@ -14,8 +14,8 @@ class Resets {
  public:
   explicit Resets(Context& context) : context_(context) {}
 
-  // Whether a succession voids all that was read of this protocol, so that no such read is listed or given again.
-  bool Settles(Protocol protocol) const;
+  // Whether a succession voids a read of this protocol, so that it is neither listed nor given again.
+  bool Settles(const Association& association, Protocol protocol) const;
 
   // Returns false if the association is to be closed.
   bool Inherit(Association& association);
@@ -25,12 +25,12 @@ class Resets {
   bool Admits(const Association& association) const;  // its next event
   // Whether the message is kept from the program, in its turn.
   bool Withholds(Association& association, client::Message& message);
+  void Close(Association& association, std::string_view why);
   void Tick();
 
  private:
   void Identify(Association& association, const client::Message& message);
   void SendDue(Association& association);
-  void Close(Association& association, std::string_view why);
   void OnOverdue(Association& association);
 
   Context& context_;

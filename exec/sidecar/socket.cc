@@ -113,9 +113,7 @@ Record SendFailure(const Socket& socket, Association& association, sctp_sn_type 
 Record MessageRecord(const Socket& socket, Association& association, Letter letter, bool unordered) {
   Record record = RecordFor(socket, association, Inbound::Kind::kMessage);
   sctp_sndrcvinfo& info = record.header.info;
-  if (association.next_ssn.size() <= letter.stream) association.next_ssn.resize(letter.stream + 1);
   info.sinfo_stream = letter.stream;
-  info.sinfo_ssn = unordered ? 0 : association.next_ssn[letter.stream]++;
   info.sinfo_flags = unordered ? SCTP_UNORDERED : 0;
   info.sinfo_ppid = htonl(letter.payload_protocol);  // The socket interface passes it as it is on the wire.
   info.sinfo_context = association.context;

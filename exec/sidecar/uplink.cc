@@ -240,7 +240,21 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage, OpenRea
       return Attempt::kTooLarge;
     }
   }
-  const OpenReads::Plan table = open_.PlanFor(step);
+  const auto plan_table = [&](bool puts_numbers) {
+    OpenReads::Plan table = open_.PlanFor(step);
+    for (size_t index = 0; index < parts.size(); ++index) {
+      const Association& association = *parts[index].association;
+      const Reads::Plan& plan = changes[index].plan;
+      if (plan.consumed == 0) continue;
+      if (association.down && plan.through == association.last_sequence) {
+        table.count += association.sequence_numbers.PlanEnd(association.up.association, table.entries);
+      } else if (puts_numbers) {
+        table.count += association.sequence_numbers.Plan(association.up.association, plan.through, table.entries);
+      }
+    }
+    return table;
+  };
+  const OpenReads::Plan table = plan_table(/*puts_numbers=*/true);
   if (table.count > client::kMaxChangesInCommit || table.entries.packed().size() > client::kMaxBytesOfChanges) {
     return Attempt::kTooLarge;
   }
@@ -248,7 +262,9 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage, OpenRea
   std::optional<Bytes> checkpoint;
   if (committed_checkpoint_ != checkpoint_) Encoder{checkpoint.emplace()}(checkpoint_);
   if (!progress.empty() || !sends.empty() || checkpoint || has_answers_ || table.count != 0) {
-    const client::Result result = client_->CommitProgress(progress, sends, checkpoint, {}, table.entries);
+    client::Result result = client_->CommitProgress(progress, sends, checkpoint, {}, table.entries);
+    if (result.status == client::Status::kTableFull)  // No message waits for room for the sequence numbers.
+      result = client_->CommitProgress(progress, sends, checkpoint, {}, plan_table(/*puts_numbers=*/false).entries);
     if (result.status == client::Status::kTableFull) return Attempt::kTableFull;
     // An overloaded gateway will take the step whole, once it has taken the earlier ones. A peer may never make room.
     const bool waits_for_peers = result.full != 0 || unaccepted_.empty();
@@ -274,6 +290,7 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage, OpenRea
     }
     association.reads.OnCommitted(change.plan);
     if (change.plan.consumed != 0) association.up_sequence = 0;
+    if (change.plan.consumed != 0) association.sequence_numbers.OnCommitted(change.plan.through);
     if (change.transcript) association.transcript = *std::move(change.transcript);
     if (change.checkpoint) association.up.checkpoint = *std::move(change.checkpoint);
     dues.transcript_changed = false;

@@ -7,30 +7,8 @@ import time
 import pytest
 from lab import BY_ECHO
 from test_limits import pause
-from test_other_calls import polls_after_a_refusal
 from test_reads import ASP_UP, ASP_UP_ACK
 from test_unanswered import SPINNER
-
-
-@pytest.mark.xfail(shows="it has begun again")
-def test_stream_sequence_numbers_go_on_for_a_successor(run, peer, port):
-    text = """
-door = listening(); door.setsockopt(socket.IPPROTO_SCTP, 32, 1)  # SCTP_RECVRCVINFO
-ours = door.accept()[0]
-while True: ours.send(b"%d" % int.from_bytes(ours.recvmsg(100, 100)[1][0][2][2:4], sys.byteorder))
-"""
-    first, association = run(text), peer.connect(port)
-    peer.send(association, b"first")
-    peer.await_last(b"0")
-    first.stop()
-    run(text)
-    peer.send(association, b"second")
-    assert peer.await_messages(2) == [b"0", b"1"], "it has begun again"
-
-
-@pytest.mark.xfail(shows="there is no EPOLLERR")
-def test_epoll_reports_a_refused_connect_as_an_error(run):
-    assert polls_after_a_refusal(run, "epoll") == ["True", "False"], "there is no EPOLLERR"
 
 
 @pytest.mark.xfail(shows="each is a round trip")

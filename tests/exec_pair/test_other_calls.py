@@ -197,13 +197,27 @@ for _ in range(2):
     return run(text).await_saying("error", 2)
 
 
-def test_poll_reports_a_refused_connect_as_an_error(run):
-    assert polls_after_a_refusal(run, "poll") == ["True", "False"]
+@pytest.mark.parametrize("poller", ["poll", "epoll"])
+def test_poll_reports_a_refused_connect_as_an_error(run, poller):
+    assert polls_after_a_refusal(run, poller) == ["True", "False"]
 
 
-def test_poll_reports_an_abort_as_an_error_only_behind_the_messages(run, peer, port):
+def test_epoll_reports_an_error_only_for_the_socket_that_has_it(run):
     text = """
-ours, poller = listening().accept()[0], select.poll()
+poller, links, (_, pipe) = select.epoll(), [sctp() for _ in range(300)], os.pipe()
+for each in links: each.setblocking(False); each.connect_ex(PEER); poller.register(each, select.POLLOUT)
+poller.register(pipe, select.POLLOUT)
+while len(poller.poll()) < 301: time.sleep(0.05)
+for each in links[::2]: each.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+say("exact", {each for each, events in poller.poll() if events & select.POLLERR} == {each.fileno() for each in links[1::2]})
+"""
+    assert run(text).await_saying("exact") == ["True"]
+
+
+@pytest.mark.parametrize("poller", ["poll", "epoll"])
+def test_poll_reports_an_abort_as_an_error_only_behind_the_messages(run, peer, port, poller):
+    text = f"""
+ours, poller = listening().accept()[0], select.{poller}()
 poller.register(ours, select.POLLIN); poller.poll(); say("offered"); input()
 while not poller.poll()[0][1] & select.POLLERR: say("read", ours.recv(100))
 say("error")

@@ -1,5 +1,7 @@
 # A planned restart ended freeDiameterd's link to another freeDiameterd
 
+*Since 3.0.0 only a relay, or a program with `--on-succession keep`, keeps its Origin-State-Id: see [the Reset](exec-reset.md).*
+
 Found by the outside test of `hitless exec`, in two ways.
 
 **The election.** Each had the other in `ConnectPeer`, and the neighbour had dialled. The successor dialled before it had been replayed the neighbour's capabilities request, and the election of RFC 6733, 5.6.4 ended the inherited association.

@@ -23,11 +23,13 @@ osmo-stp activates a context only when its ASP turns active, and the predecessor
 
 Its fuzzer also had a restart abort an ASP that was active in a context which only another had registered. osmo-stp had rejected all of that ASP's messages before the restart too, so the abort stays.
 
-## Open: a context that one of its two ASPs has left
+## A context that one of its two ASPs has left
 
 The same fuzzer had two ASPs share a context. One was active for that and another, and then sent ASP Inactive for the shared one alone. The second ASP had its traffic. After a planned restart osmo-stp routed that to nobody, and sent both a Notify.
 
 Such an ASP Active and ASP Inactive are both replayed, and nothing orders them against the other link's steps. In override mode the first then displaces the other ASP, and the second leaves none active.
 
 We built a replay that takes the withdrawn context out of the ASP Active, and has no ASP Inactive. All traffic of the three contexts then went to the wrong ASP, since osmo-stp makes an ASP active in all its contexts or in none.
-A fix must replay the changes of state of all links in their first order, which the checkpoints do not have. The test is `test_a_context_that_another_asp_has_left*`.
+We then thought that a fix must replay the changes of state of all links in their first order, which the checkpoints do not have. But only the last state matters: an activation that lasts now waits
+until the other links have withdrawn from that context. That needs no stamps, so it also works for the checkpoints of 2.0.1. If two links each wait for the other, as they may in load sharing, both go on after a quarter of `--claim-within`.
+The test is `test_a_context_that_another_asp_has_left*`.

@@ -94,21 +94,6 @@ Bytes RequestFor(std::span<const Grant> grants, ByteView request);
 // Any request, less those routing contexts and the keys with those identifiers.
 Bytes RequestWithout(std::span<const uint32_t> contexts, std::span<const uint32_t> keys, ByteView request);
 
-// The UE-associated logical connection that a message of NGAP or S1AP is about.
-struct UeConnection {
-  enum class Role : uint8_t { kNone, kOpens, kUses, kComplains, kEnds };
-
-  ByteView cores_id;  // encoded; either may be empty
-  ByteView nodes_id;
-  Role role = Role::kNone;
-};
-UeConnection UeConnectionOf(Protocol protocol, ByteView message);
-// The UE Context Release Command for it, if it has both identifiers.
-std::optional<Bytes> ReleaseOf(Protocol protocol, const UeConnection& connection);
-Bytes ResetOfAll(Protocol protocol);
-Bytes OverloadStop(Protocol protocol);
-uint32_t PayloadProtocolOfRan(Protocol protocol);
-
 // One for each protocol.
 Move ClassifyM3ua(ByteView message);
 Move ClassifyDiameter(ByteView message);

@@ -1,8 +1,10 @@
+#include "replay/ran.h"
+
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/checksum.h"
-#include "replay/protocol.h"
 
 // NGAP (3GPP TS 38.413) and S1AP (TS 36.413), which differ here only in their numbers. The encoding is aligned PER.
 //
@@ -18,7 +20,8 @@ struct Numbers {
   uint8_t initial_ue_message, ue_context_release;
   // Identifiers of information elements.
   uint8_t global_node_id, cores_ue_id, nodes_ue_id, ue_ids, cause, reset_type;
-  uint8_t unspecified_cause;  // of the group "misc", encoded
+  std::array<uint8_t, 4> introduction;  // the node's identity and areas, and the core's
+  uint8_t unspecified_cause;            // of the group "misc", encoded
 };
 
 constexpr Numbers kNgap = {.payload_protocol = 60,
@@ -37,6 +40,7 @@ constexpr Numbers kNgap = {.payload_protocol = 60,
                            .ue_ids = 114,
                            .cause = 15,
                            .reset_type = 88,
+                           .introduction = {27, 102, 96, 80},
                            .unspecified_cause = 0x8a};
 constexpr Numbers kS1ap = {.payload_protocol = 18,
                            .setup = 17,
@@ -54,6 +58,7 @@ constexpr Numbers kS1ap = {.payload_protocol = 18,
                            .ue_ids = 99,
                            .cause = 2,
                            .reset_type = 92,
+                           .introduction = {59, 64, 105, 105},
                            .unspecified_cause = 0x44};
 
 constexpr size_t kLengthAt = 3;  // past the choice, the procedure code and the criticality
@@ -166,6 +171,15 @@ UeConnection UeConnectionOf(Protocol protocol, ByteView message) {
                     : message[1] == numbers.error_indication   ? kComplains
                                                                : kUses;
   return connection;
+}
+
+uint32_t IntroductionIn(Protocol protocol, ByteView message) {
+  uint32_t sum = 0;
+  if (!IsRan(protocol)) return sum;
+  EachElement(message, [&](uint32_t identifier, ByteView, ByteView value) {
+    if (std::ranges::count(NumbersOf(protocol).introduction, identifier) != 0) sum += Crc32c(value);
+  });
+  return sum;
 }
 
 Bytes ResetOfAll(Protocol protocol) {

@@ -3,10 +3,15 @@
 #include <algorithm>
 #include <set>
 
+#include "replay/ran.h"
+
 namespace hitless::exec {
 
 Replay::Replay(const Transcript& transcript)
-    : protocol_(transcript.protocol()), peer_doubts_(transcript.leaves_doubts()), told_(transcript.announced()) {
+    : protocol_(transcript.protocol()),
+      introduction_(transcript.introduction()),
+      peer_doubts_(transcript.leaves_doubts()),
+      told_(transcript.announced()) {
   for (const Step& step : transcript.steps()) {
     Pending& pending = left_.emplace_back(Pending{step});
     if (const std::vector<Grant> grants = transcript.GrantsOf(step); !grants.empty()) {
@@ -43,6 +48,23 @@ bool Replay::HasYetToRegister(uint32_t context) const {
       left_, [&](const Pending& each) { return each.registers && std::ranges::binary_search(each.keys, context); });
 }
 
+bool Replay::HasYetToUnset(uint8_t topic, uint32_t key) const {
+  return std::ranges::any_of(left_, [&](const Step& each) {
+    return each.effect == Move::Effect::kUnset && each.topic == topic && std::ranges::binary_search(each.keys, key);
+  });
+}
+
+bool Replay::MustFollow(const Replay& other) const {
+  if (!awaits_answer_ || due_.empty() || left_.front().effect != Move::Effect::kSet) return false;
+  const Step& due = left_.front();
+  const auto stays_set = [&](uint32_t key) {
+    return (due.keys.empty() || std::ranges::binary_search(due.keys, key)) && !HasYetToUnset(due.topic, key);
+  };
+  return std::ranges::any_of(other.left_, [&](const Step& each) {
+    return each.effect == Move::Effect::kUnset && each.topic == due.topic && std::ranges::any_of(each.keys, stays_set);
+  });
+}
+
 void Replay::Advance() {
   while (!awaits_answer_ && !left_.empty() && left_.front().asker == Party::kPeer) {
     const Step& step = left_.front();
@@ -66,7 +88,9 @@ Replay::Verdict Replay::OnWritten(ByteView payload, uint32_t payload_protocol, u
   is_of_relay_ |= protocol_ == Protocol::kDiameter && IsOfRelay(payload);
   const Verdict verdict = move.kind == Move::Kind::kRequest ? OnRequest(move, payload) : OnAnswer(move);
   Advance();
-  return verdict;
+  const uint32_t introduction = IntroductionIn(protocol_, payload);
+  const bool has_changed = introduction != 0 && introduction_ != 0 && introduction != introduction_;
+  return verdict == Verdict::kSwallow && has_changed ? Verdict::kChanged : verdict;
 }
 
 Replay::Verdict Replay::OnAnnouncement(const Move& move, Letter letter) {

@@ -12,7 +12,8 @@ class Replay {
   enum class Verdict {
     kPass,
     kSwallow,
-    kFailed,  // the program has rejected what its predecessor accepted
+    kFailed,   // the program has rejected what its predecessor accepted
+    kChanged,  // It serves other areas or identities than the peer was told. The message is swallowed all the same.
   };
 
   explicit Replay(const Transcript& transcript);
@@ -32,6 +33,10 @@ class Replay {
   bool is_of_relay() const { return is_of_relay_; }
   std::vector<uint32_t> ContextsDue() const;  // that the due message registers
   bool HasYetToRegister(uint32_t context) const;
+  // Whether the due message sets a key that the other replay has yet to unset, and this one has not. Of ASPs that share
+  // a context in override mode, one that has left it would otherwise displace the one that stays, and then leave.
+  bool MustFollow(const Replay& other) const;
+  bool has_yet_to_unset() const { return std::ranges::count(left_, Move::Effect::kUnset, &Step::effect) != 0; }
   bool done() const { return left_.empty(); }
   bool has_due() const { return !due_.empty(); }
 
@@ -44,6 +49,7 @@ class Replay {
     bool registers = false;
   };
 
+  bool HasYetToUnset(uint8_t topic, uint32_t key) const;
   void PutRegistrationsFirst();
   void Advance();
   Verdict OnAnnouncement(const Move& move, Letter letter);
@@ -54,6 +60,7 @@ class Replay {
   Protocol protocol_;
   std::vector<Pending> left_;
   bool awaits_answer_ = false;  // to the first of them
+  uint32_t introduction_;
   bool quiet_ = true;
   bool is_of_relay_ = false;
   bool peer_doubts_;                                            // that some destination is within reach

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "replay/ran.h"
 #include "replay/transcript.h"
 
 namespace hitless::exec {

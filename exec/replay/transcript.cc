@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replay/ran.h"
+
 namespace hitless::exec {
 namespace {
 
@@ -109,6 +111,8 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
   protocol_ = protocol;
   if (protocol == Protocol::kDiameter && from == Party::kProgram && move.effect == Move::Effect::kOpen)
     origin_state_ = OriginStateOf(payload);
+  const uint32_t introduction = from == Party::kProgram ? IntroductionIn(protocol, payload) : 0;
+  if (introduction != 0) introduction_ = introduction;
   Letter letter{{payload.begin(), payload.end()}, payload_protocol, stream};
   const Party other = from == Party::kPeer ? Party::kProgram : Party::kPeer;
   const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
@@ -125,7 +129,7 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
     grants_.clear();
     overflowed_ = true;
   }
-  return changed;
+  return changed || introduction != 0;
 }
 
 bool Transcript::OnArrival(ByteView payload, uint64_t tsn) {

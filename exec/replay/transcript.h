@@ -127,6 +127,8 @@ class Transcript {
   const std::vector<Seniority>& seniorities() const { return seniorities_; }
   // The Origin-State-Id in the program's half of the capabilities exchange, or zero.
   uint32_t origin_state() const { return origin_state_; }
+  // What the program has last told the peer that it serves: see IntroductionIn.
+  uint32_t introduction() const { return introduction_; }
   // The Resets that the peer has been sent and has yet to acknowledge, and the TSN of the last acknowledgement.
   uint32_t open_resets() const { return open_resets_; }
   uint64_t last_reset_acknowledgement() const { return last_reset_acknowledgement_; }
@@ -136,7 +138,8 @@ class Transcript {
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
           Appended(self.blamed_), Appended(self.link_), Appended(self.read_mark_), Appended(self.forwarded_),
           Appended(self.grants_), Appended(self.origin_state_), Appended(self.lapsed_), Appended(self.seniorities_),
-          Appended(self.dialled_), Appended(self.open_resets_), Appended(self.last_reset_acknowledgement_));
+          Appended(self.dialled_), Appended(self.open_resets_), Appended(self.last_reset_acknowledgement_),
+          Appended(self.introduction_));
   }
 
  private:
@@ -174,6 +177,7 @@ class Transcript {
   uint32_t dialled_ = 0;
   uint32_t open_resets_ = 0;
   uint64_t last_reset_acknowledgement_ = 0;
+  uint32_t introduction_ = 0;
 };
 
 }  // namespace hitless::exec

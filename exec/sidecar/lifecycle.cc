@@ -103,7 +103,7 @@ void Lifecycle::OnDown(Association& association) {
   context_.replays.OnDown(association);
   if (association.socket) context_.commons.SlotOf(association.id).peer = {};  // The address may soon mean another.
   if (!association.has_messages() && !association.is_replaying()) association.replay.reset();
-  context_.associations.awaited.erase(&association);
+  if (!Replays::IsEndNews(association)) context_.associations.awaited.erase(&association);
   association.dues.charge = 0;
   association.dues.ending = Ending::kNone;
   for (Write& write : std::exchange(association.dues.writes, {})) {

@@ -5,6 +5,17 @@ namespace hitless::exec {
 void RegistrationOrder::Add(const AssociationRef& inherited) {
   for (const Seniority& each : inherited->transcript.seniorities())
     owed_.insert({{each.point_code, each.moment}, {each.context, inherited}});
+  if (Replay replay(inherited->transcript); replay.has_yet_to_unset())
+    withdrawing_.emplace_back(inherited, std::move(replay));
+}
+
+bool RegistrationOrder::AwaitsWithdrawal(const Association& association,
+                                         const absl::flat_hash_set<Association*>& awaited) {
+  return association.replay && std::ranges::any_of(withdrawing_, [&](const auto& each) {
+           const AssociationRef other = each.first.lock();
+           return awaited.contains(other.get()) &&
+                  association.replay->MustFollow(other->replay ? *other->replay : each.second);
+         });
 }
 
 bool RegistrationOrder::HoldsBack(const Association& association, const absl::flat_hash_set<Association*>& awaited) {
@@ -24,7 +35,7 @@ bool RegistrationOrder::HoldsBack(const Association& association, const absl::fl
       }
     }
   }
-  return false;
+  return AwaitsWithdrawal(association, awaited);
 }
 
 }  // namespace hitless::exec

@@ -30,8 +30,16 @@ void Replays::NoteClaimed(const Socket& socket) {
   claims_->second = std::max(claims_->second, socket.asked_at);
 }
 
+bool Replays::IsEndNews(const Association& association) {
+  const auto activates = [](const exec::Step& step) {
+    return step.asker == Party::kPeer && step.effect == Move::Effect::kSet;
+  };
+  return association.transcript.protocol() == Protocol::kM3ua && association.up.context == 0 &&
+         std::ranges::any_of(association.transcript.steps(), activates);
+}
+
 void Replays::Begin(Association& association) {
-  if (!association.inherited || (association.down && !association.has_messages())) return;
+  if (!association.inherited || (association.down && !association.has_messages() && !IsEndNews(association))) return;
   if (association.transcript.overflowed()) return Fail(association, "cannot be given so long an exchange");
   if (!association.transcript.steps().empty()) {
     association.replay.emplace(association.transcript);
@@ -130,6 +138,8 @@ bool Replays::Swallow(Association& association, Write& write) {
   ++context_.counters.answers_withheld;
   if (verdict == Replay::Verdict::kFailed) {
     Fail(association, "has rejected what its predecessor accepted");
+  } else if (verdict == Replay::Verdict::kChanged && context_.settings.on_succession != OnSuccession::kKeep) {
+    context_.resets.Close(association, "was told of other identities or areas than this program serves");
   } else if (was_replaying) {
     if (context_.sockets.held.empty()) held_since_ = Now();
     context_.sockets.held.insert(association.socket);

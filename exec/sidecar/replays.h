@@ -12,6 +12,10 @@ class Replays {
  public:
   explicit Replays(Context& context) : context_(context) {}
 
+  // Whether it is replayed even if it has ended with nothing to read. A signaling gateway must see an ASP active and
+  // then gone, or it would not tell the other ASPs that its destinations are out of reach.
+  static bool IsEndNews(const Association& association);
+
   void OnResumed();
   void OnInherited(const AssociationRef& association);
   void NoteClaimed(const Socket& socket);

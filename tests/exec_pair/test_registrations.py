@@ -8,6 +8,7 @@ import pytest
 from lab import eventually
 
 UP, DOWN, ACTIVE, INACTIVE, REGISTER, DATA = 0x0301, 0x0302, 0x0401, 0x0402, 0x0901, 0x0101
+UNAVAILABLE, AVAILABLE = 0x0201, 0x0202
 ANSWERS = {UP: 0x0304, DOWN: 0x0305, ACTIVE: 0x0403, INACTIVE: 0x0404, REGISTER: 0x0902}
 CONFIGURATION = """
 cs7 instance 0
@@ -116,7 +117,6 @@ def test_contexts_that_a_second_session_has_activated_one_by_one_outlast_a_resta
     source.reach(target)
 
 
-@pytest.mark.xfail(shows="the route has gone")
 def test_a_context_that_another_asp_has_left_keeps_its_route(start, peer, port):
     program, source = start(), Asp(peer, port).register(9).activate()
     leaver, stayer = Asp(peer, port), Asp(peer, port)
@@ -133,3 +133,14 @@ def test_a_context_that_another_asp_has_left_keeps_its_route(start, peer, port):
     source.reach(source)
     time.sleep(0.5)
     assert len(stayer.got(DATA)) == 2, "the route has gone"
+
+
+def test_an_asp_learns_of_a_destination_that_was_lost_while_no_program_ran(start, peer, port):
+    program, source, target = start(), Asp(peer, port).register(1).activate(), Asp(peer, port).register(11).activate()
+    source.reach(target)
+    told = source.got(AVAILABLE)
+    program.stop()
+    peer.client.abort(target.link)
+    start()
+    assert eventually(lambda: source.got(UNAVAILABLE))[0].count(part(0x12, 11)) == 1
+    assert source.got(AVAILABLE) == told

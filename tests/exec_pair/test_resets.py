@@ -121,6 +121,16 @@ def test_a_succession_during_a_reset_waits_for_its_own_acknowledgement(run: Run,
     assert reads_through(fourth, NGAP.opening(4)) == [pdu(0, 21), NGAP.opening(4)]
 
 
+def test_what_only_bears_the_payload_protocol_is_neither_closed_nor_void(run: Run, peer: Peer, port: int) -> None:
+    first, link = run(NGAP.core), peer.connect(port)
+    peer.send(link, b"first", payload_protocol=60)
+    first.await_saying("read")
+    first.stop()
+    peer.send(link, b"second", payload_protocol=60)
+    assert reads_through(run(NGAP.core), b"second") == [b"second"]
+    assert "reads_in_doubt=1" in first.log() and not peer.of(hitless.Down)
+
+
 def test_the_messages_of_an_association_that_has_ended_are_void_too(run: Run, peer: Peer, port: int) -> None:
     node = Node(run, peer, port, NGAP)
     node.first.stop()
@@ -159,6 +169,25 @@ def test_close_shuts_down_what_could_be_replayed(run: Run, peer: Peer, port: int
     assert has_shut_down(peer)
     peer.send(peer.connect(port), pdu(0, 21, (27, b"anew")), payload_protocol=60)
     assert len(reads_through(second, pdu(0, 21, (27, b"anew")))) == 1
+
+
+@pytest.mark.parametrize("element, is_kept", [(96, False), (86, True)], ids=["guami", "capacity"])
+def test_a_node_is_not_left_with_the_identity_of_an_earlier_configuration(
+    run: Run, peer: Peer, port: int, element: int, is_kept: bool
+) -> None:
+    def core(value: bytes) -> str:
+        return NGAP.core.replace(str(pdu(1, 21)), str(pdu(1, 21, (80, b"slices"), (element, value))))
+
+    first, link = run(core(b"old")), peer.connect(port)
+    peer.send(link, pdu(0, 21), payload_protocol=60)
+    first.await_saying("read")
+    first.stop()
+    second = run(core(b"new"))
+    if is_kept:
+        peer.send(link, pdu(0, 48), payload_protocol=60)
+        assert reads_through(second, pdu(0, 48)) and not peer.of(hitless.Down)
+    else:
+        assert has_shut_down(peer)
 
 
 @pytest.mark.parametrize("acknowledges", [True, False])

@@ -222,8 +222,7 @@ void Receipts::Evict(size_t most_reads, size_t most_bytes) {
   while (open_.all().size() > most_reads || open_.bytes() > most_bytes) {
     const auto& [id, read] = *open_.all().begin();
     const bool has_copy_in_doubt = read.at_rest == AtRest::kInDoubt && read.key.empty();
-    // One whose answer is about to be committed is as good as finished.
-    if (read.place != ReadPlace::kListed && !read.has_receipt && !has_copy_in_doubt) {
+    if (read.place != ReadPlace::kListed && !has_copy_in_doubt) {
       CopyInDoubt(read);
       context_.complaints.Add("More reads lack a receipt than the table takes, so the oldest are kept only as copies.");
     }
@@ -231,7 +230,14 @@ void Receipts::Evict(size_t most_reads, size_t most_bytes) {
   }
 }
 
-void Receipts::MakeRoom() { Evict(open_.all().size() / 2, SIZE_MAX); }
+// The room shows only once the pair has taken those deletions, and has said so.
+void Receipts::MakeRoom() {
+  constexpr Duration kRoomShowsWithin = 20ms;
+  if (context_.uplink->has_unaccepted()) room_shows_by_ = context_.now + kRoomShowsWithin;
+  if (context_.now < room_shows_by_) return;
+  Evict(open_.all().size() / 2, SIZE_MAX);
+  room_shows_by_ = context_.now + kRoomShowsWithin;
+}
 
 void Receipts::Tick() {
   if (orphaned_through_ == 0 || !context_.can_commit() || context_.succession.is_over()) return;

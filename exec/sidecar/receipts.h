@@ -82,6 +82,7 @@ class Receipts {
   std::vector<Id> uncopied_;
   std::vector<Id> unsure_;   // Each is in doubt unless its receipt comes before the next rest.
   Id orphaned_through_ = 0;  // A process that has died may have had the reads up to this one.
+  Instant room_shows_by_ = kLongAgo;
   Instant last_doubt_ = kLongAgo;
   Instant stop_asked_at_ = kNever;
   std::vector<Id> before_stop_;

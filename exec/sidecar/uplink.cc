@@ -75,7 +75,7 @@ Uplink::Outcome Uplink::Commit(const Terms& terms) {
   OpenReads::Step whole = ReceiptsOf(terms);
   whole.changes = open_.changes();
   Attempt attempt = Submit(parts, Stage::kLast, std::move(whole));
-  if (attempt == Attempt::kTooLarge || attempt == Attempt::kRefused) attempt = CommitInParts(due, terms);
+  if (attempt != Attempt::kDone && attempt != Attempt::kJammed) attempt = CommitInParts(due, terms);
   if (borrows) client_->CloseReserve();
 
   has_output_ = false;
@@ -97,8 +97,9 @@ void Uplink::PlaceOrders() {
   for (const std::function<void()>& order : std::exchange(orders_, {})) order();
 }
 
-// It is too large, or some send queue is full. Each prefix of its parts is a doubtful commit: first all reads go into
-// the table, then come the writes in the order in which they were made, and last the other receipts and the endings.
+// It is too large, or the table or a send queue is full. Each prefix of its parts is a doubtful commit: first all reads
+// go into the table, then come the writes in the order in which they were made, and last the other receipts and the
+// endings.
 Uplink::Attempt Uplink::CommitInParts(const std::vector<AssociationRef>& due, const Terms& terms) {
   std::vector<Part> parts;
   for (const AssociationRef& each : due) parts.push_back({each.get(), 0, each->reads.entries().size()});

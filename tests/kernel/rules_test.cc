@@ -150,6 +150,23 @@ TEST_P(ArpRulesTest, KnownBugFlushWhileNoProcessRunsLetsNoOtherInterfaceAnswer) 
   EXPECT_TRUE(StaysSilent(at_a_)) << "the host answers by another interface";
 }
 
+TEST_P(RulesTest, BfdLeavesFromAPortThatItsRfcAllows) {
+  Config config = ConfigOf(Side::kA);
+  config.bgp_port = 7414;
+  config.routers = {*IpAddress::Parse(Address(kPeer))};
+  const auto a = StartServing(config);
+  const SocketAddress from(*IpAddress::Parse(Address(kA)), 40000), to(*IpAddress::Parse(Address(kPeer)), 3784);
+  const FileDescriptor bird = a_.Socket(domain(), SOCK_DGRAM, 0), router = peer_.Socket(domain(), SOCK_DGRAM, 0);
+  ASSERT_EQ(bind(bird.get(), from.raw(), from.size()), 0);
+  ASSERT_EQ(bind(router.get(), to.raw(), to.size()), 0);
+  a_.Run("ethtool --offload eth0 tx off > /dev/null");  // So the receiver verifies the checksum.
+  sendto(bird.get(), "x", 1, 0, to.raw(), to.size());
+  SocketAddress seen = from;
+  socklen_t size = seen.size();
+  ASSERT_TRUE(Eventually([&] { return recvfrom(router.get(), nullptr, 0, MSG_DONTWAIT, seen.raw(), &size) == 0; }));
+  EXPECT_GE(seen.port(), 49152);
+}
+
 // As Calico does, and as a rule that restores a connection's mark does.
 TEST_P(RulesTest, FirewallThatChangesMarksNeitherSilencesTheGatewayNorOpensItsFence) {
   NEEDS_FENCE();

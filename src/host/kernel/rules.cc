@@ -23,6 +23,10 @@ constexpr char kNoRoute6[] = "icmpv6 type destination-unreachable @th,256,128 0x
 // Or any user of the machine could draw the addresses here while the gateway is down. Setting a mark takes a privilege.
 // It starves a session that was opened before the rule, too. Only the kernel's own resets have no socket to mark them.
 constexpr char kUnmarkedBgp[] = "ip daddr {} tcp dport {} tcp flags & rst == 0 meta mark 0 counter drop\n";
+// RFC 5881, 4: BFD must come from a port of 49152 or above, and some routers insist. bird takes any dynamic port.
+// Nothing is ever sent back to that port, so changing it needs no state.
+constexpr char kBfdSourcePort[] = "udp dport 3784 udp sport < 49152 udp sport set udp sport | 0xc000\n";
+
 // Linux answers ARP for any of its addresses on any interface, and the fence is only on those that are named.
 constexpr char kArpElsewhere[] = "arp operation reply arp saddr ip {{ {} }} oifname != {{ \"{}\" }} counter drop\n";
 
@@ -56,7 +60,7 @@ std::string InetRules(const Config& config) {
       if (!ipv4) rules += fmt::format(kNoRoute6, fmt::join(network.address.octets, ""));
     }
   }
-  if (config.bgp_port != 0) rules += fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, config.bgp_port);
+  if (config.bgp_port != 0) rules += RulesOfRoutingDaemon(config.bgp_port).inet;
   return rules;
 }
 
@@ -65,7 +69,7 @@ std::string InetRules(const Config& config) {
 OutputRules RulesOfNode(const Config& config) { return {TableName(config), InetRules(config), ArpRules(config)}; }
 
 OutputRules RulesOfRoutingDaemon(uint16_t port) {
-  return {fmt::format("hitless_bgp_{}", port), fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, port)};
+  return {fmt::format("hitless_bgp_{}", port), fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, port) + kBfdSourcePort};
 }
 
 }  // namespace hitless::host::kernel

@@ -10,7 +10,7 @@ namespace hitless::host::kernel {
 // and for a host without BPF.
 OutputRules RulesOfNode(const Config& config);
 
-// The one rule that a machine needs even while it holds no side.
+// Those that a machine with bird needs even while it holds no side.
 OutputRules RulesOfRoutingDaemon(uint16_t port);
 
 }  // namespace hitless::host::kernel

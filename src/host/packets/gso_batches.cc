@@ -11,6 +11,7 @@
 #include "host/packets/frame_sender.h"
 #include "host/system/socket.h"
 #include "sctp/types/packet_list.h"
+#include "wire/packet.h"
 
 namespace hitless::host {
 namespace {
@@ -107,6 +108,14 @@ size_t HandToKernel(Packets packets, bool in_gso_batches, const std::function<bo
   return taken;
 }
 
+// A peer may list addresses that are not meant for us, and with two networks each of our addresses reaches only some of
+// the peer's. That is learned by trying, and a path that has worked is reported as down. But a handshake goes to an
+// address that the operator has named or that has just written to us, and without a route it leaves no other trace.
+bool IsWorthReporting(const sctp::Datagram& datagram, int error) {
+  return error != ENETUNREACH || wire::SeemsToBeginWith(wire::ChunkType::kInit, datagram.packet) ||
+         wire::SeemsToBeginWith(wire::ChunkType::kInitAck, datagram.packet);
+}
+
 }  // namespace
 
 void SortForGsoBatches(std::span<const OutgoingPacket*> packets) {
@@ -146,8 +155,9 @@ SendOutcome SendSome(Packets packets, bool in_gso_batches, const std::function<b
   while (!left.empty()) {
     size_t taken = HandToKernel(left, in_gso_batches, too_late);
     if (taken == 0 && !std::exchange(in_gso_batches, false)) {
-      outcome.error = errno;
-      ++outcome.lost;
+      if (const int error = errno; IsWorthReporting(left.front()->datagram, error)) {
+        outcome = {outcome.taken, outcome.lost + 1, error, left.front()->datagram.route};
+      }
       taken = 1;
     }
     left = left.subspan(taken);

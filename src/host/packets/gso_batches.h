@@ -18,8 +18,9 @@ struct OutgoingPacket {
 
 struct SendOutcome {
   size_t taken = 0;
-  size_t lost = 0;  // of those
-  int error = 0;    // why
+  size_t lost = 0;                   // of those
+  int error = 0;                     // why
+  std::optional<sctp::Route> route;  // of the last of those, if the kernel refused it
 };
 
 inline constexpr size_t kMaxPacketsAtOnce = 40;

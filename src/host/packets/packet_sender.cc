@@ -87,11 +87,13 @@ Instant PacketSender::StopWaitsThatAreOver(Instant now) {
 }
 
 void PacketSender::Note(const SendOutcome& outcome) {
-  // With two networks that is how we learn which of our addresses reach a peer. A path that worked is reported as down.
-  if (outcome.lost > 0 && outcome.error != ENETUNREACH) {
+  if (outcome.lost > 0) {
     lost_ += outcome.lost;
+    const std::string way =
+        outcome.route ? fmt::format("from {} to {}", outcome.route->local.ToString(), outcome.route->remote.ToString())
+                      : "to a peer";
     log_.Write(Severity::kWarning, "packet_not_sent",
-               fmt::format("The kernel refused a packet to a peer: {}.", std::strerror(outcome.error)));
+               fmt::format("The kernel refused a packet {}: {}.", way, std::strerror(outcome.error)));
   }
   taken_ += outcome.taken;
 }

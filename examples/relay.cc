@@ -113,7 +113,7 @@ class Relay {
         has_room = false;  // To wait would hold up the answers, which alone can make room.
         stuck.clear();     // No peer may miss a message unless it is aborted.
       } else if (result.status == Status::kQueueFull) {
-        if (result.stalled_ms >= kPatienceMs && has_room) stuck.insert(result.full);
+        if (result.full != 0 && result.stalled_ms >= kPatienceMs && has_room) stuck.insert(result.full);
       } else {
         Apply(changes);
         state_.requests.clear();

@@ -1,12 +1,6 @@
 #include "core/ledger.h"
 
 namespace hitless::client {
-namespace {
-
-constexpr Duration kOverdraftAfter = 2s;
-constexpr size_t kOverdraft = 64 * kKiB;
-
-}  // namespace
 
 Status Ledger::Admit(const Outgoing& outgoing) {
   const auto found = entries_.find(AssociationId{outgoing.association});
@@ -26,7 +20,7 @@ Status Ledger::Admit(const Outgoing& outgoing) {
     return Status::kOk;
   } else if (!std::exchange(entry.refused_for_peer, true)) {
     entry.budget->refused.push_back(found->first);
-    watched_[found->first] = {};
+    if (found->first != fullest_) watched_[found->first] = {};
   }
   return Status::kQueueFull;
 }
@@ -91,15 +85,24 @@ void Ledger::WatchFullestQueues() {
   for (const auto& [budget, queue] : fullest) watched_.try_emplace(budget->fullest = queue.second);
 }
 
-std::vector<AssociationId> Ledger::Ask(RequestNumber accepted) {
+AssociationId Ledger::FindFullestQueue() const {
+  std::pair<size_t, AssociationId> fullest;
+  for (const auto& [id, entry] : entries_) fullest = std::max(fullest, std::pair(entry.queued, id));
+  return fullest.first > 0 ? fullest.second : AssociationId{};
+}
+
+std::vector<AssociationId> Ledger::Ask(RequestNumber accepted, bool is_memory_full) {
   WatchFullestQueues();
+  fullest_ = is_memory_full ? FindFullestQueue() : AssociationId{};
+  if (fullest_ != AssociationId{}) watched_.try_emplace(fullest_);
   accepted_when_asked_ = accepted;
   std::vector<AssociationId> ids;
   auto next = watched_.upper_bound(asked_through_);
   while (next != watched_.end() && ids.size() < frame::kMaxRelayedInquiry / 4) {
     const auto found = entries_.find(asked_through_ = next->first);
     const Entry* const entry = found == entries_.end() ? nullptr : &found->second;
-    if (entry != nullptr && (entry->inherited > 0 || entry->is_refused() || entry->HoldsUpOthers(next->first))) {
+    if (entry != nullptr &&
+        (entry->inherited > 0 || entry->is_refused() || entry->HoldsUpOthers(next->first) || next->first == fullest_)) {
       ids.push_back(next++->first);
     } else {
       next = watched_.erase(next);

@@ -19,6 +19,7 @@ class Ledger {
   // Whether the association can be asked to send this. After kQueueFull the inbox hears when there is room.
   Status Admit(const Outgoing& outgoing);
   void SetReserve(bool open) { reserve_is_open_ = open; }
+  void SetOverdrawn(bool is_overdrawn) { budgets_.SetOverdrawn(is_overdrawn); }
   bool IsUp(AssociationId id) const;
   uint64_t TagsOf(AssociationId id) const;
   uint16_t StreamsOf(AssociationId id) const { return entries_.at(id).streams; }  // of one that is up
@@ -43,8 +44,9 @@ class Ledger {
   void OnDown(const mailbox::Down& down);
 
   // Confirmations name whole sends, and only this instance's have a known size. So the gateway is asked how each queue
-  // stands that has inherited sends or is full. It has accepted the requests up to `accepted`.
-  std::vector<AssociationId> Ask(RequestNumber accepted);
+  // stands that has inherited sends or is full, and the fullest if the send memory is. It has accepted the requests up
+  // to `accepted`.
+  std::vector<AssociationId> Ask(RequestNumber accepted, bool is_memory_full);
   void OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues);
   Duration StallOf(AssociationId id) const;
 
@@ -93,12 +95,14 @@ class Ledger {
   void OpenBudget(Entry& entry);
   void WakeRefused(PeerBudgets::Budget& budget);
   void WatchFullestQueues();
+  AssociationId FindFullestQueue() const;  // zero if all are empty
   void WakeOverdrawers(PeerBudgets::Budget& budget);
 
   Inbox& inbox_;
   EarlierSends& earlier_;
   absl::flat_hash_map<AssociationId, Entry> entries_;
   absl::btree_map<AssociationId, Stall> watched_;  // the queues that are asked about
+  AssociationId fullest_;                          // of all, while the send memory is full
   AssociationId asked_through_;
   RequestNumber accepted_when_asked_;
   size_t queued_ = 0;

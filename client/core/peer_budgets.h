@@ -8,6 +8,10 @@
 
 namespace hitless::client {
 
+// When stuck peers or links have held all of a budget for so long, the others may have so much more.
+inline constexpr Duration kOverdraftAfter = 2s;
+inline constexpr size_t kOverdraft = 64 * kKiB;
+
 // Keeps one peer that confirms nothing from taking all of the application's send memory. Unless it has a limit, a peer
 // may hold as much as stays free.
 class PeerBudgets {
@@ -26,13 +30,17 @@ class PeerBudgets {
   // The same one for every address of a peer, for as long as anybody holds it.
   std::shared_ptr<Budget> Open(const IpAddress& address);
 
-  // `queued` is of all peers. When that leaves nothing free, it is not this peer that is refused.
+  void SetOverdrawn(bool is_overdrawn) { is_overdrawn_ = is_overdrawn; }  // see SendMemoryWatch
+
+  // `queued` is of all peers. When that leaves nothing free, it is not this peer that is refused, at first.
   bool IsSpent(const Budget& budget, size_t queued) const {
+    if (is_overdrawn_) return budget.queued > 0;
     return queued < send_memory_ && budget.queued >= budget.limit.value_or(send_memory_ - queued);
   }
 
  private:
   uint64_t send_memory_ = UINT64_MAX;
+  bool is_overdrawn_ = false;
   frame::PeerTerms terms_;
   absl::btree_map<IpAddress, std::weak_ptr<Budget>> budgets_;  // a named peer's is under its first network
   size_t sweep_at_size_ = 0;

@@ -21,6 +21,7 @@ class RelayedSends {
   explicit RelayedSends(Inbox& inbox) : inbox_(inbox) {}
 
   void OnAttached(const frame::Attached& attached);
+  void SetOverdrawn(bool is_overdrawn) { budgets_.SetOverdrawn(is_overdrawn); }
   // After a no, the inbox hears when there is room.
   bool Admit(AssociationId id);
   void Add(RequestNumber number, const Outgoing& send);

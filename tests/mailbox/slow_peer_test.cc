@@ -69,8 +69,7 @@ TEST_F(SlowPeer, IsStalledOnlyWhileTheGatewaySaysThatItTakesNextToNothing) {
   }
 }
 
-// Fails with: no stall is told
-TEST_F(Site, KnownBugStallIsToldWhenStuckPeersHoldAllSendMemory) {
+TEST_F(Site, StallIsToldWhenStuckPeersHoldAllSendMemory) {
   a().config.send_memory = kMiB;
   const AssociationId stuck = a().replica->Open();
   Application& application = StartOwner();
@@ -79,6 +78,63 @@ TEST_F(Site, KnownBugStallIsToldWhenStuckPeersHoldAllSendMemory) {
   ASSERT_EQ(application.Send(stuck, "more"), Status::kQueueFull);
   Run(5s);
   EXPECT_GT(application.core.Send({stuck.value, AsBytes("more")}).stalled_ms, 4000) << "no stall is told";
+}
+
+// A peer that does not read holds all of the send memory.
+class FullSendMemory : public Site {
+ protected:
+  FullSendMemory() {
+    a().config.send_memory = kMiB;
+    application = &StartOwner();
+    application->Receive();
+    EXPECT_EQ(application->Send(stuck, std::string(kMiB, 'x')), Status::kOk);
+    EXPECT_EQ(application->Send(other, "answer"), Status::kQueueFull);
+  }
+  client::Result Answer(AssociationId id) { return application->core.Send({id.value, AsBytes("answer")}); }
+
+  AssociationId stuck = a().replica->Open();
+  AssociationId other = a().replica->Open("app", 2 * kMiB, "192.0.2.11");
+  AssociationId third = a().replica->Open("app", 2 * kMiB, "192.0.2.12");
+  Application* application = nullptr;
+};
+
+TEST_F(FullSendMemory, LetsOtherPeersGoOnAfterTwoSecondsAndCallsNoneOfThemStalled) {
+  Run(1900ms);
+  EXPECT_EQ(Answer(other).stalled_ms, 0);
+  Run(300ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("writable 0"));
+  for (int count = 0; count < 500; ++count) {
+    ASSERT_TRUE(Answer(other));
+    EXPECT_EQ(Answer(other).stalled_ms, 0);
+    Run();
+    ASSERT_THAT(a().replica->Confirm(other), ElementsAre("answer"));
+    Run();
+  }
+  EXPECT_EQ(Answer(stuck).full, stuck.value);
+  EXPECT_GT(Answer(stuck).stalled_ms, 7000);
+}
+
+TEST_F(FullSendMemory, IsStalledForEveryPeerOnceAnotherHasStoppedWithTheRest) {
+  Run(2200ms);
+  ASSERT_EQ(application->Send(other, std::string(64 * kKiB, 'x')), Status::kOk);
+  Run(5s);
+  EXPECT_EQ(Answer(third).full, 0);
+  EXPECT_NEAR(Answer(third).stalled_ms, 5000, 200);
+  a().End(stuck);
+  Run();
+  EXPECT_TRUE(Answer(third));
+  EXPECT_TRUE(Answer(third));
+}
+
+TEST_F(SlowPeer, StallIsToldWhenRelayedSendsHoldAllSendMemory) {
+  a().config.send_memory = kMiB;
+  a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
+  Settle();
+  const std::vector<client::Outgoing> sends(600, {seconds.value, payload});
+  ASSERT_TRUE(first.Commit({}, sends));
+  for (int turn = 0; turn < 7; ++turn, Run(1s)) ASSERT_EQ(first.Commit({}, sends).status, Status::kQueueFull);
+  EXPECT_EQ(first.Commit({}, sends).full, seconds.value);
+  EXPECT_GT(first.Commit({}, sends).stalled_ms, 4000);
 }
 
 // One link has spent the peer's memory, and does not read.

@@ -195,7 +195,8 @@ struct [[nodiscard]] Result {
   Association full = 0;  // with kQueueFull: whose queue that is, or zero for the library's own
   Mistake mistake = Mistake::kNone;
   // With `full`: for how long that queue has been full while its peer took under 64 chunks. It tells a stopped peer
-  // from a slow one.
+  // from a slow one. Without `full`: for how long stopped peers have left no send memory even to a peer that holds
+  // none.
   uint32_t stalled_ms = 0;
   std::optional<size_t> send;  // of a refused commit: the index of the first send that is at fault, if one is
   std::string reason;          // in words, if there is more to say than the status does

@@ -41,12 +41,13 @@ struct CommitReport {
   Bytes checkpoint;
   std::vector<Checkpoint> association_checkpoints;
   std::vector<OpenChanges> changes;
-  mailbox::ReleasedNames accepted;     // the messages of the commits that were
-  mailbox::ReleasedNames written_off;  // at least those of the other commits
+  mailbox::ReleasedNames accepted;             // the messages of the commits that were
+  mailbox::ReleasedNames written_off;          // at least those of the other commits
+  std::vector<mailbox::SpoolDigest> returned;  // the sends that its library has given back to the application
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.tenure, self.is_kept, self.checkpoint, self.association_checkpoints, self.changes, self.accepted,
-          self.written_off);
+          self.written_off, Appended(self.returned));
   }
 };
 

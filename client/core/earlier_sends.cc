@@ -21,7 +21,7 @@ void EarlierSends::OnSendFailed(AssociationId id, RequestNumber number) {
 
 void EarlierSends::OnDeposed() {
   for (auto& [key, kept] : sends_) kept.told = false;
-  relayed_.ForgetUnaccepted();
+  relayed_.OnDeposed();
 }
 
 void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {

@@ -13,6 +13,22 @@ constexpr size_t kLargestSpareBuffer = 2048;
 
 }  // namespace
 
+void Inbox::BeginLineage(const Lineage& lineage) {
+  constexpr size_t kMostLineages = 16;
+  if (returns_.back().lineage != lineage) returns_.push_back({lineage, last_own_});
+  if (returns_.size() > kMostLineages) returns_.pop_front();
+}
+
+bool Inbox::HasOwnWaitingOf(const Lineage& lineage) const {
+  const auto returns = std::ranges::find(returns_, lineage, &Returns::lineage);
+  return returns != returns_.end() && taken_ < returns->last;
+}
+
+std::vector<mailbox::SpoolDigest> Inbox::SendsReturnedOf(const Lineage& lineage) const {
+  const auto returns = std::ranges::find(returns_, lineage, &Returns::lineage);
+  return returns == returns_.end() ? std::vector<mailbox::SpoolDigest>() : returns->sends_taken;
+}
+
 void Inbox::Push(Event event, uint64_t last_tsn) {
   pushed_ = pushed_.next();
   entries_.push_back({std::move(event), pushed_, last_tsn});
@@ -20,8 +36,8 @@ void Inbox::Push(Event event, uint64_t last_tsn) {
 
 void Inbox::PushOwn(Event event) {
   Push(std::move(event));
-  entries_.back().own = true;
-  last_own_ = pushed_;
+  entries_.back().own = entries_.back().is_return = true;
+  returns_.back().last = last_own_ = pushed_;
 }
 
 void Inbox::LeaveMessagesToSpool() {
@@ -51,7 +67,7 @@ void Inbox::TakeBackMessages(absl::FunctionRef<bool(const Entry&)> is_left) {
 }
 
 void Inbox::PushLost() {
-  for (Entry& entry : entries_) entry.own = true;
+  for (Entry& entry : entries_) entry.is_return |= !std::exchange(entry.own, true);
   PushOwn({Lost{}});
   ++losses_waiting_;
   wal_resumptions_.emplace_back();
@@ -186,6 +202,10 @@ std::vector<uint8_t> Inbox::TakeRoom() {
 
 void Inbox::NoteTaken(const Entry& entry) {
   taken_ = entry.place;
+  if (const auto* const failed = entry.event.As<SendFailed>(); failed != nullptr && entry.is_return) {
+    const auto is_its = [&](const Returns& returns) { return entry.place <= returns.last; };
+    std::ranges::find_if(returns_, is_its)->sends_taken.push_back({failed->name});
+  }
   if (const auto* resumed = entry.event.As<Resumed>()) {
     owner_ = true;
     ++ownership_;

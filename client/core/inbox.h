@@ -21,6 +21,8 @@ class Inbox {
     if (per_association) tally_.emplace();
   }
 
+  // What is pushed from now on is of that lineage.
+  void BeginLineage(const Lineage& lineage);
   // `last_tsn` is that of a message's last fragment.
   void Push(Event event, uint64_t last_tsn = 0);
   // Takes back the present lineage's messages that the application has not taken. PushLost must follow.
@@ -76,6 +78,9 @@ class Inbox {
   bool has_spooled_waiting() const { return spooled_.has_value(); }
   // The messages that this instance has committed, in any lineage, or has released from a spool.
   NameSet& had() { return had_; }
+  // Whether some of the library's own notices of that lineage wait, and the sends among those that have been taken.
+  bool HasOwnWaitingOf(const Lineage& lineage) const;
+  std::vector<mailbox::SpoolDigest> SendsReturnedOf(const Lineage& lineage) const;
   // As they stood when the application received the last Lost. A batch has at most one of those.
   Tally::Checkpoints TakeLostCheckpoints() { return std::exchange(lost_checkpoints_, {}); }
   Tally* tally() { return tally_ ? &*tally_ : nullptr; }  // only if each association is committed by itself
@@ -91,11 +96,19 @@ class Inbox {
     Place place;
     uint64_t last_tsn = 0;
     bool own = false;
+    bool is_return = false;  // If it is a SendFailed, it needs no commit, and no spool is to give that send again.
   };
   struct Uncommitted {
     Place place;
     MessageName name;
     uint64_t last_tsn;
+  };
+
+  // The library's own notices of one lineage.
+  struct Returns {
+    Lineage lineage;
+    Place last;
+    std::vector<mailbox::SpoolDigest> sends_taken;
   };
 
   // Tickets that no gateway has accepted, or ever will.
@@ -132,6 +145,7 @@ class Inbox {
   std::optional<Tally> tally_;     // in place of those
   Tally::Checkpoints lost_checkpoints_;
   NameSet had_;
+  std::deque<Returns> returns_{1};  // of the latest lineages
   std::vector<std::vector<uint8_t>> spare_room_;
   size_t losses_waiting_ = 0;
   Place pushed_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "core/commit_report.h"
 #include "mailbox/protocol.h"
@@ -20,6 +21,7 @@ class LaterCommits {
   LaterCommits(const mailbox::frame::SpoolOpened& opened, CommitReport own, std::vector<CommitReport> others);
 
   bool Consumed(uint64_t tags, sctp::Tsn first) const { return consumed_.HasMessage(tags, first); }
+  bool WasReturned(mailbox::SpoolDigest send) const { return returned_.contains(send); }
   const Bytes& checkpoint() const { return checkpoint_; }
   // Null, if the spool's is the latest.
   const Checkpoint* CheckpointOf(uint64_t tags) const;
@@ -30,6 +32,7 @@ class LaterCommits {
   void TakeState(const CommitReport& report, const mailbox::SpoolSummary& summary, bool is_own);
 
   mailbox::ReleasedNames consumed_;
+  absl::flat_hash_set<mailbox::SpoolDigest> returned_;
   Bytes checkpoint_;
   absl::flat_hash_map<uint64_t, Checkpoint> association_checkpoints_;  // by tags
   Bytes changes_;

@@ -181,6 +181,7 @@ void Ledger::Forget(AssociationId id, RequestNumber number) { entries_[id].uncon
 void Ledger::OnSendFailed(const mailbox::SendFailed& failed) {
   const auto& [number, context, message] = failed.send;
   earlier_.OnSendFailed(failed.association, number);
+  earlier_.relayed().OnSendFailed(failed.association, failed.send);
   const auto found = entries_.find(failed.association);
   if (found == entries_.end()) return;
   Entry& entry = found->second;

@@ -42,10 +42,20 @@ void RelayedSends::Count(Queue& queue, size_t charge) {
   if (queue.budget) queue.budget->queued += change;
 }
 
-void RelayedSends::ForgetUnaccepted() {
+void RelayedSends::OnSendFailed(AssociationId id, const sctp::Send& send) {
+  const auto queue = queues_.find(id);
+  if (queue == queues_.end()) return;
+  const auto kept = std::ranges::lower_bound(queue->second.sends, send.request(), {}, &Kept::number);
+  if (kept != queue->second.sends.end() && sctp::RelayedNumber(kept->seat, kept->number) == send.number)
+    kept->told = true;
+}
+
+// Those that are not accepted come back from the backlog.
+void RelayedSends::OnDeposed() {
   for (auto& entry : queues_) {
     Queue& queue = entry.second;
     queue.refused = false;
+    for (Kept& send : queue.sends) send.told = false;
     queue.sends.EraseIf([&](const Kept& send) {
       if (send.number <= accepted_) return false;
       queue.kept_charge -= sctp::Charge(send.message.payload.size());
@@ -124,6 +134,7 @@ void RelayedSends::ReturnAll() {
     Queue& queue = queues_.at(id);
     Count(queue, 0);
     for (Kept& send : queue.sends) {
+      if (send.told) continue;
       const RequestNumber number = sctp::RelayedNumber(send.seat, send.number);
       inbox_.PushOwn({ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown)});
     }

@@ -26,11 +26,13 @@ class RelayedSends {
   bool Admit(AssociationId id);
   void Add(RequestNumber number, const Outgoing& send);
   void OnAccepted(RequestNumber through) { accepted_ = std::max(accepted_, through); }
-  void ForgetUnaccepted();
+  // The present ownership has been delivered that notice, since the association is its own now.
+  void OnSendFailed(AssociationId id, const sctp::Send& send);
+  void OnDeposed();
 
   void Ask(std::vector<AssociationId>& ids);  // appends, to a list that is at most a quarter full
   void OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues);
-  // Issues a notice for each, and forgets them all.
+  // Issues a notice for each that has had none, and forgets them all.
   void ReturnAll();
 
   Duration StallOf(AssociationId id) const { return queues_.at(id).stall.length(); }  // of one that is full
@@ -43,6 +45,7 @@ class RelayedSends {
     uint32_t seat = 0;
     uint64_t context = 0;
     Message message;
+    bool told = false;
   };
   // Our sends up to `through` lie before `end`.
   struct Mark {

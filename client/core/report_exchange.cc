@@ -20,8 +20,7 @@ void Reporter::OnDeposed(const Session& owner) {
 }
 
 bool Reporter::IsOpen(const Lineage& lineage) const {
-  const auto waiting = losses_.end() - static_cast<ptrdiff_t>(inbox_.losses_waiting());
-  return std::ranges::count(waiting, losses_.end(), lineage, &LostOwnership::lineage) > 0;
+  return std::ranges::count(losses_, lineage, &LostOwnership::lineage) > 0 && inbox_.HasOwnWaitingOf(lineage);
 }
 
 void Reporter::WatchApplication(Instant now, bool is_awaited) {
@@ -39,7 +38,8 @@ void Reporter::Flush(Instant now, std::span<Link> links) {
   for (size_t endpoint = 0; endpoint < links.size(); ++endpoint) {
     Link& link = links[endpoint];
     const std::optional<Lineage>& offer = link.role().spool;
-    const Given due{link.generation(), offer, offer && (has_hung_ || !IsOpen(*offer))};
+    const Given due{link.generation(), offer, offer && (has_hung_ || !IsOpen(*offer)),
+                    offer && inbox_.HasOwnWaitingOf(*offer)};
     if (std::exchange(given_[endpoint], due) == due || !offer) continue;
     frame::ReportCommits given{*offer, due.is_final};
     const CommitReport report = ReportOn(*offer);
@@ -54,9 +54,11 @@ CommitReport Reporter::ReportOn(const Lineage& lineage) const {
   if (loss == losses_.end()) {
     const auto deposal = std::ranges::find(deposals_, lineage, &std::pair<Lineage, Tenure>::first);
     if (deposal == deposals_.end()) return {};
-    return {.tenure = deposal->second, .accepted = inbox_.had().Of(lineage)};
+    return {
+        .tenure = deposal->second, .accepted = inbox_.had().Of(lineage), .returned = inbox_.SendsReturnedOf(lineage)};
   }
   CommitReport report{loss->tenure, /*is_kept=*/true, loss->checkpoint, {}, loss->changes, loss->accepted_messages};
+  report.returned = inbox_.SendsReturnedOf(lineage);
   for (const mailbox::ReleasedNames::Range& range : inbox_.had().Of(lineage).messages) {
     const auto* const known = report.accepted.FindRange(range.tags, range.tsns.first);
     if (known == nullptr || *known != range) report.written_off.messages.push_back(range);

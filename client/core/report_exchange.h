@@ -21,11 +21,12 @@ class Reporter {
     uint64_t generation = 0;  // of the link
     std::optional<Lineage> lineage;
     bool is_final = false;
+    bool has_notices_waiting = false;  // Nobody waits for those of a deposed twin, but it reports again.
 
     friend bool operator==(const Given&, const Given&) = default;
   };
 
-  // Whether the application has yet to receive its Lost, and may commit more.
+  // Whether the application has yet to receive its Lost, and may commit more, or the notices that follow that.
   bool IsOpen(const Lineage& lineage) const;
   void WatchApplication(Instant now, bool is_awaited);
 

@@ -40,8 +40,6 @@ class SpoolReader {
   bool is_being_read() const { return pass_.wanted && pass_.ending != Ending::kReleased; }
   bool exact() const { return pass_.exact; }  // as far as the gateways know, whoever reads it
   Status release_status() const { return releases_.empty() ? outcome_ : Status::kTimedOut; }
-  // That send comes back in the event stream.
-  void LeaveOut(const Lineage& lineage, const SendFailed& send);
 
  private:
   enum class State { kIdle, kOpening, kVerifying, kOpen };

@@ -71,6 +71,13 @@ struct Position {
     return former == former_seats.end() ? last_request : former->seat.last_request;
   }
 
+  // The last that was carried out, of an instance that has been deposed. Nothing if that has been forgotten.
+  std::optional<RequestNumber> LastRequestOfFormer(InstanceId instance) const {
+    const auto is_its = [&](const FormerSeat& each) { return each.seat.instance == instance; };
+    const auto former = std::ranges::find_if(former_seats, is_its);
+    return former == former_seats.end() ? std::nullopt : std::optional(former->seat.last_request);
+  }
+
   friend bool operator==(const Position&, const Position&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint,

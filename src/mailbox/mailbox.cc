@@ -32,6 +32,7 @@ void Mailbox::Append(Notice notice) {
 }
 
 void Mailbox::Claim(InstanceId owner) {
+  if (owner != position_.owner) Retire({{Seat{.instance = position_.owner, .last_request = position_.last_request}}});
   position_.owner = owner;
   position_.seats.clear();
   position_.maybe_seen = position_.offered;
@@ -64,6 +65,7 @@ void Mailbox::Retire(std::span<const Seat> seats) {
 // Its requests are numbered on from the highest so far, so the sends of an association ascend whoever makes them.
 bool Mailbox::TakeSeat(uint32_t seat, InstanceId instance) {
   if (seat >= position_.seats.size() || instance == InstanceId{}) return false;
+  Retire({&position_.seats[seat], 1});
   if (std::exchange(position_.seats[seat].instance, instance) != InstanceId{}) position_.maybe_seen = position_.offered;
   position_.seats[seat].last_request = position_.last_request;
   return true;

@@ -426,7 +426,7 @@ struct Attached {
 struct Deposed {
   static constexpr uint8_t kType = 36;
   uint32_t term = 0;
-  std::optional<RequestNumber> last_request;  // that was carried out, if the instance was attached until now
+  std::optional<RequestNumber> last_request;  // of that instance's that was carried out, unless that is forgotten
   bool until_it_receives = false;  // Its application seems stuck, so the library is not to bid before that receives.
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, Appended(self.last_request), Appended(self.until_it_receives));

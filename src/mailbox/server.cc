@@ -264,7 +264,7 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   } else if (position.owner == attach.instance) {
     Admit(connection, attach);
   } else if (attach.resuming) {
-    Depose(connection, Ending::kAsked);
+    TellOfDeposition(connection, attach.instance);
   } else {
     connection.candidacy = attach;
   }
@@ -390,6 +390,13 @@ void Server::Depose(Connection& connection, Ending ending, bool until_it_receive
   if (connection.attachment) deposed.last_request = connection.attachment->requests().last();
   Detach(connection);
   outbox_.Send(connection.id, Encode(deposed));
+}
+
+// It may have missed the acceptance of its last requests. Those must not come back as failed.
+void Server::TellOfDeposition(Connection& connection, InstanceId instance) {
+  connection.earlier_work = connection.work();
+  const Position& position = service_->store.PositionOf(connection.application);
+  outbox_.Send(connection.id, Encode(frame::Deposed{term_, position.LastRequestOfFormer(instance)}));
 }
 
 void Server::Serve(Instant now, Service service) {

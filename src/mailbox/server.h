@@ -156,6 +156,7 @@ class Server {
   void WatchConsumption(Instant now);
   bool Replace(Instant now, Connection& stuck, Ending ending);
   void Depose(Connection& connection, Ending ending, bool until_it_receives = false);
+  void TellOfDeposition(Connection& connection, InstanceId instance);  // to one that asks to resume
   void AnswerInquiry(Connection& connection);
   void Announce(const Connection& connection);
   void AnnounceToAll();

@@ -14,7 +14,7 @@ void Server::OnWorkerAttach(Connection& connection, const frame::Attach& attach)
   if (share.is_workers() && position.seats[share.seat].instance == attach.instance) {
     AdmitWorker(connection, attach);
   } else if (attach.resuming) {
-    Depose(connection, Ending::kAsked);
+    TellOfDeposition(connection, attach.instance);
   } else {
     connection.candidacy = attach;
   }

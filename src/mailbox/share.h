@@ -19,7 +19,8 @@ struct Seat {
   static void Fields(auto& self, auto&& visit) { visit(self.worker, self.instance, self.last_request); }
 };
 
-// As it stood when its generation ended. Its holder may come later, with a proof that this state is old.
+// As it stood when its holder was deposed. That may come later, to learn which of its requests were carried out, or
+// with a proof that this state is old. A sole owner's has no worker.
 struct FormerSeat {
   uint64_t generation = 0;
   Seat seat;

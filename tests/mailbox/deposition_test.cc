@@ -112,7 +112,7 @@ TEST_F(NewWorker, GetsItsShareThoughASlowOneHasConnectedAgainSinceItWasAsked) {
   EXPECT_THAT(second.Drain(), ElementsAre(::testing::StartsWith("resumed")));
 }
 
-TEST_F(Site, OwnerThatLearnsOfItsDepositionAfterATakeoverCannotTellWhatWasSent) {
+TEST_F(Site, OwnerThatLearnsOfItsDepositionAfterATakeoverIsToldWhatWasAccepted) {
   const AssociationId id = a().replica->Open();
   Application& owner = StartOwner();
   owner.Drain();
@@ -124,7 +124,7 @@ TEST_F(Site, OwnerThatLearnsOfItsDepositionAfterATakeoverCannotTellWhatWasSent) 
   Run(150ms);
   owner.silent = false;
   Run(100ms);
-  EXPECT_THAT(owner.Drain(), ElementsAre("deposed", "unknown letter"));
+  EXPECT_THAT(owner.Drain(), ElementsAre("deposed"));
   EXPECT_THAT(b().replica->Confirm(id), ElementsAre("letter"));
 }
 

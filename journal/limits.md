@@ -140,7 +140,21 @@ After the outage we repeat the SHUTDOWN ACK, and a peer without the association 
 We used to call that simply graceful. But the answer does differ from that of a peer which still has the association, by its T bit, so `Down` now says `unconfirmed`.
 If we began the close, our SHUTDOWN COMPLETE is the last packet, and nothing can confirm that it arrived.
 
+## A message is blamed for outside kills
+
+An instance receives a message, and dies some time later without having consumed it. So does each successor.
+
+1. The message kills them.
+2. The message is sound, and they have only put it by. Something else kills each at that same time.
+
+Whatever the gateway tries, including to withhold the message for a while, there is a second history that answers each trial as the first does. In the first it must set the message aside after finitely many, or the share is blocked for ever. So it does in the second.
+We call the reason `suspect`, and keep the message for the operator. Without `max_deliveries` nothing is set aside.
+
+A design could make the second history rarer. Kills at a fixed interval would go on while the message is withheld, and a trial of that would cost one more instance's life for each suspect.
+
 ## An application that names no pair
+
+Replaced in 3.0.0, which drops the last premise below and requires the name. `HITLESS_PAIR` gives it to a program that cannot be changed.
 
 It lists only endpoints of pair X, and has a credential that X accepts under its name.
 

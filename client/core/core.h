@@ -7,7 +7,6 @@
 #include "core/aside_requests.h"
 #include "core/last_copies.h"
 #include "core/outage.h"
-#include "core/pair_choice.h"
 #include "core/restoration.h"
 #include "core/spool_reader.h"
 
@@ -17,7 +16,7 @@ namespace hitless::client {
 // never wait. After any call, or round of calls, and at the deadline that it returns, call Flush.
 class Core {
  public:
-  // Of the options, the endpoints are only counted and quoted, and the files are not used.
+  // Of the options, the endpoints are only counted and quoted, the files are not used, and the pair must be named.
   Core(Options options, Transport& transport, Random& random);
   Core(const Core&) = delete;
 
@@ -108,7 +107,6 @@ class Core {
   EarlierSends earlier_{inbox_};
   Silences silences_;
   LastCopies last_copies_{inbox_, silences_};
-  PairChoice pair_;
   Outage outage_;
   std::vector<Link> links_;
   std::unique_ptr<Session> current_;

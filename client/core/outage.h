@@ -8,10 +8,10 @@ namespace hitless::client {
 // short to be told of.
 class Outage {
  public:
-  std::optional<Reachability> Watch(Instant now, std::span<const Link> links, const Options& options, bool knows_pair) {
+  std::optional<Reachability> Watch(Instant now, std::span<const Link> links, const Options& options) {
     constexpr int kDialsInVain = 4;
     const auto serves = [&](const Link& link) { return link.role().serving && link.IsAlive(now); };
-    if (knows_pair && std::ranges::any_of(links, serves)) {
+    if (std::ranges::any_of(links, serves)) {
       since_ = kNever;
       return std::exchange(told_, false) ? std::optional(Reachability{.reachable = true}) : std::nullopt;
     }
@@ -19,17 +19,14 @@ class Outage {
     if (now - since_ < kDialsInVain * options.silence_timeout || std::exchange(told_, true)) return std::nullopt;
     std::string reason;
     for (size_t index = 0; index < links.size(); ++index) {
-      reason += (index == 0 ? "" : "; ") + options.endpoints[index] + ": " + Trouble(now, links[index], knows_pair);
+      reason += (index == 0 ? "" : "; ") + options.endpoints[index] + ": " + Trouble(now, links[index]);
     }
     return Reachability{.reason = std::move(reason)};
   }
 
  private:
-  static std::string Trouble(Instant now, const Link& link, bool knows_pair) {
-    if (link.has_answered() && link.IsAlive(now)) {
-      return knows_pair ? "it is not the primary"
-                        : "the option `pair` is not set, and not every endpoint is known to be of its pair";
-    }
+  static std::string Trouble(Instant now, const Link& link) {
+    if (link.has_answered() && link.IsAlive(now)) return "it is not the primary";
     return link.refusal().empty() ? "it does not answer" : link.refusal();
   }
 

@@ -12,8 +12,6 @@ class Transport {
   virtual void Dial(size_t endpoint) = 0;  // Core::OnConnected or OnClosed follows
   virtual void Write(size_t endpoint, ByteView bytes) = 0;
   virtual void HangUp(size_t endpoint) = 0;  // also ends a dial; the core hears no more of that connection
-  // Whether it is known to lead to one of the endpoints that a Role lists.
-  virtual bool IsAmong(size_t /*endpoint*/, std::span<const std::string> /*listed*/) const { return false; }
 };
 
 }  // namespace hitless::client

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <cstdlib>
 #include <exception>
 #include <mutex>
 #include <random>
@@ -36,8 +37,10 @@ SteadyClock::time_point After(Duration timeout) {
 }
 
 // A key file that `hitless init` has written begins with a line that names its pair.
-Options WithPairOfKey(Options options) {
+Options WithItsPair(Options options) {
   if (options.pair.empty()) options.pair = PairOfKeyFile(options.key_file);
+  if (const char* const named = secure_getenv("HITLESS_PAIR"); named != nullptr && options.pair.empty())
+    options.pair = named;
   return options;
 }
 
@@ -373,9 +376,15 @@ std::unique_ptr<Client> Client::Open(const Options& options, std::string& error)
   if (options.silence_timeout < 2 * frame::kRoleInterval) return fail("the silence timeout must be at least 100 ms");
   std::unique_ptr<Sockets> sockets = Sockets::Open(options, error);
   if (!sockets) return nullptr;
+  const Options named = WithItsPair(options);
+  if (named.pair.empty()) {
+    return fail(
+        "the application must name its pair: give the option `pair`, begin the key file with the line `pair NAME`, or "
+        "set HITLESS_PAIR");
+  }
   Descriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!bell) return fail("there are too many open files");
-  return std::make_unique<ThreadedClient>(WithPairOfKey(options), std::move(sockets), std::move(bell));
+  return std::make_unique<ThreadedClient>(named, std::move(sockets), std::move(bell));
 }
 
 const char* Describe(Status status) {

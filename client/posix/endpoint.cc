@@ -3,7 +3,6 @@
 #include <netdb.h>
 #include <sys/un.h>
 
-#include <algorithm>
 #include <cstring>
 
 #include "core/link.h"
@@ -25,7 +24,7 @@ std::pair<std::string, std::string> SplitHostAndPort(const std::string& text) {
 
 }  // namespace
 
-std::optional<Endpoint> Endpoint::Resolve(const std::string& text, std::string& error, int flags) {
+std::optional<Endpoint> Endpoint::Resolve(const std::string& text, std::string& error) {
   Endpoint endpoint;
   if (IsLocal(text)) {
     sockaddr_un address{.sun_family = AF_UNIX};
@@ -39,7 +38,7 @@ std::optional<Endpoint> Endpoint::Resolve(const std::string& text, std::string& 
   }
 
   const auto [host, port] = SplitHostAndPort(text);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int failure = getaddrinfo(host.c_str(), port.c_str(), &hints, &found)) {
     error = "cannot use " + text + " as an endpoint: " + gai_strerror(failure);
@@ -49,14 +48,6 @@ std::optional<Endpoint> Endpoint::Resolve(const std::string& text, std::string& 
   freeaddrinfo(found);
   endpoint.host = host;
   return endpoint;
-}
-
-bool Endpoint::IsAmong(std::span<const std::string> listed) const {
-  return !local() && std::ranges::any_of(listed, [&](const std::string& text) {
-    std::string ignored;
-    const std::optional<Endpoint> other = Resolve(text, ignored, AI_NUMERICHOST);
-    return other && std::memcmp(&address, &other->address, sizeof address) == 0;
-  });
 }
 
 }  // namespace hitless::client

@@ -15,9 +15,6 @@ class Sockets : public Transport {
   void Dial(size_t endpoint) override;
   void Write(size_t endpoint, ByteView bytes) override { streams_[endpoint]->Queue(bytes); }
   void HangUp(size_t endpoint) override;
-  bool IsAmong(size_t endpoint, std::span<const std::string> listed) const override {
-    return endpoints_[endpoint].IsAmong(listed);
-  }
 
   using Streams = absl::InlinedVector<std::shared_ptr<Stream>, 2>;  // by endpoint
   Streams streams() const { return streams_; }

@@ -219,7 +219,8 @@ int main(int count, char** arguments) {
   app.add_flag("--uneven", settings.is_uneven, "Half of the messages go to a twentieth of the links");
   CLI11_PARSE(app, count, arguments);
   std::string error;
-  const auto client = hitless::client::Client::Open({.application = "load", .endpoints = {settings.endpoint}}, error);
+  const auto client =
+      hitless::client::Client::Open({.application = "load", .endpoints = {settings.endpoint}, .pair = "far"}, error);
   if (!client) return std::cerr << error << '\n', 1;
   const std::unique_ptr<Dialect> dialect = Dialect::Named(settings.dialect, settings.group);
   for (Peers peers(settings, *client, *dialect); peers.Turn();) {

@@ -112,7 +112,7 @@ class Pair:
         log = self.folder / f"exec-{host}.log"
         self.said_before[host] = log.stat().st_size if log.exists() else 0
         endpoints = f"{self.folder}/{host}/application.sock,203.0.113.{3 - NUMBERS[host]}"
-        options = ["-a", "app", "--key-file", self.folder / "app.key", "-g", endpoints]
+        options = ["-a", "app", "--pair", "p", "--key-file", self.folder / "app.key", "-g", endpoints]
         self.twins[host] = self.start(host, log.stem, [*self.sidecar, *options, "--", *self.program])
 
     def said(self, host: str) -> str:

@@ -66,7 +66,7 @@ void Declare(CLI::App& app, Settings& settings) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
-  option("--pair", "NAME", gateway.pair, "Refuse a gateway of any other pair")->envname("HITLESS_PAIR");
+  option("--pair", "NAME", gateway.pair, "The pair's name, unless the key file has it")->envname("HITLESS_PAIR");
   option("--key-file", "FILE", gateway.key_file, "The application's key")->envname("HITLESS_KEY_FILE");
   option("--certificate-file", "PEM", gateway.certificate_file, "Or a certificate in its name");
   option("--private-key-file", "PEM", gateway.private_key_file, "The certificate's key");

@@ -13,7 +13,7 @@
 namespace hitless::aside {
 namespace {
 
-constexpr std::array kReasonNames{"in_doubt",   "deadly",  "unread",   "state_lost", "unsent",
+constexpr std::array kReasonNames{"in_doubt",   "suspect", "unread",   "state_lost", "unsent",
                                   "unanswered", "skipped", "retained", "no_receipt"};
 
 using Line = nlohmann::json;
@@ -37,7 +37,8 @@ absl::StatusOr<Item> Completed(Item item, const Line& line, std::string_view pay
 }
 
 absl::StatusOr<Item> SetAsideItemOn(const Line& line) {
-  const auto reason = std::ranges::find(kReasonNames, line.at("reason").get<std::string>());
+  const auto name = line.at("reason").get<std::string>();
+  const auto reason = std::ranges::find(kReasonNames, name == "deadly" ? "suspect" : name);  // as 2.0.1 exported it
   if (reason == kReasonNames.end()) return absl::InvalidArgumentError("its reason is unknown");
   const auto hex = line.at("payload").get<std::string>();
   if (hex.size() % 2 != 0 || !std::ranges::all_of(hex, absl::ascii_isxdigit))

@@ -14,7 +14,7 @@ struct AsideItem {
   // The values are stored.
   enum class Reason : uint8_t {
     kInDoubt = 0,     // A program has read it and has died. It may have had an effect.
-    kDeadly = 1,      // Successive instances have died of it.
+    kDeadly = 1,      // Instances have died with it in hand. That is no proof, so users see it as `suspect`.
     kUnread = 2,      // Its socket went with a process that died.
     kStateLost = 3,   // The pair has lost its state, and this may be the last copy.
     kUnsent = 4,      // likewise, of a message that was on its way to the peer

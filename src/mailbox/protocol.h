@@ -333,7 +333,7 @@ struct Role {
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
   std::string pair;          // its name
   Seal seal{};
-  std::vector<std::string> endpoints;  // of both machines, as ADDRESS:PORT
+  std::vector<std::string> endpoints;  // of both machines, as ADDRESS:PORT, for a library of 2.0.1 that names no pair
   uint8_t revision = 0;
   std::optional<Lineage> spool;  // whose spools the owner can read now
   // While requests queue at the gateway: the last that it has read, and how many bytes may follow before sends wait.

@@ -52,8 +52,14 @@ TEST_F(AsideTest, AnExportSurvivesAWindowsEditor) {
   EXPECT_EQ(Import(in).value(), two);
 }
 
+TEST_F(AsideTest, WhatAnEarlierVersionExportedAsDeadlyIsSuspect) {
+  std::string line = Export(two[0]);
+  std::istringstream in(line.replace(line.find("suspect"), strlen("suspect"), "deadly"));
+  EXPECT_THAT(Import(in).value(), ElementsAre(two[0]));
+}
+
 TEST_F(AsideTest, AnImportWithABadLineNamesItAndTakesNothing) {
-  for (const auto& [good, bad] : {std::pair("00ff0a", "00ff0"), {"65535", "65536"}, {"deadly", "dull"}, {"}", ""}}) {
+  for (const auto& [good, bad] : {std::pair("00ff0a", "00ff0"), {"65535", "65536"}, {"suspect", "dull"}, {"}", ""}}) {
     std::string line = Export(two[1]);
     std::istringstream in(Export(two[0]) + "\n" + line.replace(line.find(good), strlen(good), bad));
     EXPECT_THAT(std::string(Import(in).status().message()), HasSubstr("Line 2")) << bad;

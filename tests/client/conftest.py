@@ -1,9 +1,13 @@
 import contextlib
+import os
 import subprocess
+from pathlib import Path
 
 import hitless
 import pytest
 from rig import Gateway, Listener, make_credentials
+
+os.environ["HITLESS_PAIR"] = "near"
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -50,9 +54,13 @@ def far(folder, near, far_has_wal):
 @pytest.fixture
 def attach():
     with contextlib.ExitStack() as clients:
-        yield lambda endpoint, name="app", **options: Listener(
-            clients.enter_context(hitless.Client(name, [endpoint], **options))
-        )
+
+        def one(endpoint, name="app", **options):
+            if isinstance(endpoint, Path) and "key_file" not in options:
+                options.setdefault("pair", endpoint.parent.name)
+            return Listener(clients.enter_context(hitless.Client(name, [endpoint], **options)))
+
+        yield one
 
 
 @pytest.fixture

@@ -23,12 +23,16 @@ def main(folder):
     near = Gateway(folder, "near", "127.0.0.1", 'listener = [{ port = 7, application = "app" }]')
     far = Gateway(folder, "far", "127.0.0.2", f"dial = [{', '.join(dials)}]")
     key = folder / "app.key"
-    subprocess.Popen([BIN / "hitless-echo", "app", key, near.socket], stdout=subprocess.DEVNULL)
+    subprocess.Popen(
+        ["env", "HITLESS_PAIR=near", BIN / "hitless-echo", "app", key, near.socket], stdout=subprocess.DEVNULL
+    )
     for name, endpoint in (("Unix socket", far.socket), ("TLS", far.address)):
         for rate in (30_000, 500_000, 10_000_000):
             print(f"{name}, offering {rate}/s: ", end="", flush=True)
             measurements = BIN.parent / "test-bin/client_measurements"
-            subprocess.run([measurements, key, endpoint, str(rate), str(SECONDS)], check=True)
+            subprocess.run(
+                ["env", "HITLESS_PAIR=far", measurements, key, endpoint, str(rate), str(SECONDS)], check=True
+            )
 
 
 if __name__ == "__main__":

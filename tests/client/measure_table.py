@@ -4,6 +4,7 @@
 """
 
 import itertools
+import os
 import random
 import subprocess
 import tempfile
@@ -58,6 +59,7 @@ def measure(language: str, socket: Path, entries: int, size: int, per_commit: in
 def main(folder: Path) -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     make_credentials(folder)
+    os.environ["HITLESS_PAIR"] = "near"
     gateway = Gateway(
         folder, "near", "127.0.0.1", 'listener = [{ port = 7, application = "app" }]\nlog_level = "warning"'
     )

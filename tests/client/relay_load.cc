@@ -170,7 +170,8 @@ class Load {
 int main(int argc, char** argv) {
   if (argc != 7) return 2;
   std::string error;
-  const std::unique_ptr<Client> client = Client::Open({.application = "load", .endpoints = {argv[1]}}, error);
+  const std::unique_ptr<Client> client =
+      Client::Open({.application = "load", .endpoints = {argv[1]}, .pair = "far"}, error);
   Load load(*client, std::stoul(argv[6]));
   load.Connect(std::stoul(argv[2]), std::stoul(argv[3]));
   load.Run(std::stod(argv[4]), std::stoul(argv[5]));

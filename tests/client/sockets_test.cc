@@ -37,20 +37,6 @@ class LibrarySockets : public ::testing::Test {
   FixedRandom random_;
 };
 
-bool IsAmong(const std::string& text, const std::vector<std::string>& listed) {
-  std::string error;
-  return Endpoint::Resolve(text, error).value().IsAmong(listed);
-}
-
-TEST(EndpointOfAPair, HasOneOfItsAddressesAndItsPort) {
-  const std::vector<std::string> listed{"/run/p.sock", "192.0.2.1:7411", "[2001:db8::2]:7411", "localhost:7411"};
-  for (const char* own : {"192.0.2.1", "192.0.2.1:7411", "2001:db8:0::2"}) EXPECT_TRUE(IsAmong(own, listed)) << own;
-  for (const char* other : {"192.0.2.2", "192.0.2.1:7", "127.0.0.1"}) EXPECT_FALSE(IsAmong(other, listed)) << other;
-}
-
-// A machine may hold a side of one pair, and have that path for another.
-TEST(EndpointOfAPair, IsNeverAUnixSocket) { EXPECT_FALSE(IsAmong("/run/p.sock", {"/run/p.sock", "127.0.0.1:7411"})); }
-
 TEST_F(LibrarySockets, HungUpStreamDoesNotHideThatItsSuccessorHasConnected) {
   const Instant now{1s};
   core->Flush(now);

@@ -84,6 +84,20 @@ def test_the_key_that_init_writes_keeps_an_application_to_its_pair(folder, near,
     assert isinstance(application.next((hitless.Resumed, hitless.Refused)), outcome)
 
 
+def test_an_application_that_names_no_pair_is_not_opened(folder, near, monkeypatch):
+    monkeypatch.delenv("HITLESS_PAIR")
+    for endpoint in near.socket, near.address:
+        with pytest.raises(ValueError, match="must name its pair"):
+            hitless.Client("app", [endpoint], key_file=folder / "app.key")
+
+
+@pytest.mark.parametrize("pair, outcome", [("near", hitless.Resumed), ("another", hitless.Refused)])
+def test_the_environment_can_name_the_pair(folder, near, attach, monkeypatch, pair, outcome):
+    monkeypatch.setenv("HITLESS_PAIR", pair)
+    application = attach(near.address, key_file=folder / "app.key")
+    assert isinstance(application.next((hitless.Resumed, hitless.Refused)), outcome)
+
+
 @pytest.mark.parametrize(
     "endpoints, options, complaint",
     [

@@ -85,7 +85,7 @@ def run(gateway, folder, _names=iter(range(APPLICATIONS))):
 
     def start(*command, options=()):
         counters = folder / f"{name}-{len(started)}.prom"
-        words = [BIN / "hitless", "exec", "-a", name, "-g", gateway, "--counters", counters, *options]
+        words = [BIN / "hitless", "exec", "-a", name, "--pair", "exec", "-g", gateway, "--counters", counters, *options]
         words += ["--aside", folder / f"{name}.sqlite", "--", *command]
         started.append(Running([*map(str, words)], counters))
         return started[-1]

@@ -92,7 +92,8 @@ async def measure(setting, where):
         own |= {"application": [{"name": configuration.APPLICATION}]}
         setting.path("asps.toml").write_text(configuration.toml_text(own))
         far.start(Program("gateway", [setting.hitless(), "run", setting.path("asps.toml")], setting.log("gateway")))
-        options = ["-a", configuration.APPLICATION, "-g", setting.scratch("asps") / "application.sock"]
+        options = ["-a", configuration.APPLICATION, "--pair", "asps"]
+        options += ["-g", setting.scratch("asps") / "application.sock"]
         log = setting.log("asps")
         far.start(Program("ASPs", [setting.hitless(), "exec", *options, "--", *asps], log))
     await until(lambda: "done" in log.read_text() or "Error" in log.read_text(), 120)

@@ -104,7 +104,7 @@ def test_a_message_that_kills_two_successors_is_set_aside_and_no_other(run, peer
         pytest.skip("the host held a program up for so long that its output could not wait")
     run(text)
     assert peer.await_last(messages[-1]) == messages
-    assert aside.payloads("deadly") == aside.payloads() == [b"deadly"]
+    assert aside.payloads("suspect") == aside.payloads() == [b"deadly"]
 
 
 def test_kills_from_outside_blame_no_message(run, peer, port, aside):

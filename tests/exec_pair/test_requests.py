@@ -107,4 +107,4 @@ def test_a_request_that_ends_three_programs_is_set_aside(start, run, peer, port,
     for _ in range(3):
         start(SERVER % failure).wait(TIMEOUT_S)
     await_successor(start, peer, association)
-    assert aside.payloads("deadly") == [FIRST] and len(peer.got()) == 1
+    assert aside.payloads("suspect") == [FIRST] and len(peer.got()) == 1

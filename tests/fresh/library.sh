@@ -31,7 +31,7 @@ END
 hitless run &
 gateway=$!
 for example in ./echo-c ./echo-cc by-cmake/echo-c by-cmake/echo-cc /usr/share/doc/python3-hitless/examples/echo.py; do
-  timeout 3 "$example" echo /etc/hitless/secret.key 127.74.0.1:7411 | grep serving
+  HITLESS_PAIR=single timeout 3 "$example" echo /etc/hitless/secret.key 127.74.0.1:7411 | grep serving
 done
 kill $gateway
 wait $gateway

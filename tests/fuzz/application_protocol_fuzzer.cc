@@ -98,7 +98,8 @@ class Scene : client::Transport {
  public:
   explicit Scene(FuzzedDataProvider& input)
       : input_(input),
-        core_({.application = "app", .endpoints = {"gateway"}, .auto_commit = input.ConsumeBool()}, *this, random_) {
+        core_({.application = "app", .endpoints = {"gateway"}, .auto_commit = input.ConsumeBool(), .pair = "site"},
+              *this, random_) {
     gateway_.Serve(now_, lineage_, epoch_);
     gateway_.replica->Arrive(gateway_.replica->Open(), "message");
     stranger_ = gateway_.Accept();

@@ -251,6 +251,7 @@ def test_certificate_must_be_the_authoritys_and_name_an_application(pair):
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
 def test_local_user_who_is_not_listed_is_told_so(pair):
     stranger = ["setpriv", "--reuid=54321", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+    stranger += ["env", "HITLESS_PAIR=test"]
     command = [*stranger, HITLESS.with_name("hitless-echo"), "echo", "pair.key", pair.folder / "a/run/application.sock"]
     with open(pair.folder / "echo.log", "w") as log:
         pair.processes["echo"] = subprocess.Popen(command, cwd=pair.folder, stderr=log)

@@ -51,7 +51,7 @@ class Site:
         (self.folder / "pair.key").write_text("0123456789abcdef")
         (self.folder / "a.toml").write_text(CONFIGURATION + more_configuration)
         self.start("gateway", BIN / "hitless", "run", "a.toml")
-        self.start("echo", BIN / "hitless-echo", "echo", "", "run/application.sock")
+        self.start("echo", "env", "HITLESS_PAIR=test", BIN / "hitless-echo", "echo", "", "run/application.sock")
         until(lambda: b"serving" in self.output("echo"))
 
     def dial(self, server, port):

@@ -162,7 +162,7 @@ client::Status Application::Commit(std::vector<std::pair<AssociationId, std::str
 
 Application& Site::Start(client::Options options) {
   if (options.application.empty()) options.application = "app";
-  if (options.pair.empty() && tells_the_pair) options.pair = "site";
+  if (options.pair.empty()) options.pair = "site";
   options.endpoints = {"a", "b"};
   return applications.emplace_back(std::move(options), ++started_);
 }

@@ -55,9 +55,6 @@ class Application : client::Transport {
   void Dial(size_t endpoint) override { wires_[endpoint].dialling = true; }
   void Write(size_t endpoint, ByteView bytes) override { Append(wires_[endpoint].unsent, bytes); }
   void HangUp(size_t endpoint) override;
-  bool IsAmong(size_t endpoint, std::span<const std::string> listed) const override {
-    return std::ranges::count(listed, endpoint == 0 ? "a" : "b") > 0;
-  }
 
   SeededRandom random_;
   std::array<Wire, 2> wires_;
@@ -95,7 +92,6 @@ class Site : public ::testing::Test {
   std::array<Machine, 2> machines;
   std::list<Application> applications;
   bool machines_are_apart = false;
-  bool tells_the_pair = true;  // to those that it starts
 
  private:
   uint64_t started_ = 0;

@@ -51,6 +51,7 @@ def scrapes(tmp_path_factory):
 
         start("hitless", "arbiter --listen 127.0.3.3:7413 --data arbiter --key-file pair.key")
         start("hitless", "run --config a.toml")
+        os.environ["HITLESS_PAIR"] = "site"
         start("hitless-echo", "echo pair.key a/application.sock b/application.sock")
         _scrape_when("a", "hitless_application_attached")
         start("hitless", "run --config b.toml")

@@ -31,8 +31,8 @@ for number in range({MESSAGES}): ours.send(number.to_bytes(4, "big") * 4096); ou
 """
 
 
-def _run(office, gateways, text):
-    options = "-a", "app", "-g", gateways, "--key-file", "app.key", "--aside", f"{gateways}.sqlite"
+def _run(office, pair, gateways, text):
+    options = "-a", "app", "--pair", pair, "-g", gateways, "--key-file", "app.key", "--aside", f"{gateways}.sqlite"
     return office.start("hitless", "exec", *options, "--", sys.executable, "-c", PRELUDE + text, stdin=subprocess.PIPE)
 
 
@@ -61,8 +61,8 @@ def test_they_outlast_both_machines_and_a_returning_one_does_not_undo_a_drop(fol
         (folder / "p.toml").write_text(PEER + application)
         fleet.office.shell("ip address add 10.1.255.1/16 dev switch")
         fleet.office.start("hitless", "run", "p.toml")
-        server = _run(fleet.office, "10.3.0.1,10.3.0.2", SERVER)
-        assert _run(fleet.office, "10.3.255.1", CLIENT).wait(60) == 0
+        server = _run(fleet.office, "pair0", "10.3.0.1,10.3.0.2", SERVER)
+        assert _run(fleet.office, "peer", "10.3.255.1", CLIENT).wait(60) == 0
         server.kill()
         eventually(lambda: _files(folder / "pair0/a") == _files(folder / "pair0/b") != set())
         moved = _files(folder / "pair0/b")  # A later file may die with its machine, while its reads stay in the state.

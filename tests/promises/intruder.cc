@@ -17,7 +17,8 @@ hitless_client* Open(const char* application) {
                                 .application = application,
                                 .endpoints = endpoints,
                                 .endpoint_count = 1,
-                                .key_file = key.c_str()};
+                                .key_file = key.c_str(),
+                                .pair = "site"};
   char error[256];
   hitless_client* client = hitless_open(&options, error, sizeof error);
   if (!client) puts(error), exit(2);

@@ -75,7 +75,9 @@ class Application final : client::Transport, Random {
   std::mt19937_64 generator_;
   std::vector<size_t> dialled_;
   client::Core core_{
-      {.application = "bench", .endpoints = {"a", "b"}, .auto_commit = false, .worker = is_worker_}, *this, *this};
+      {.application = "bench", .endpoints = {"a", "b"}, .auto_commit = false, .worker = is_worker_, .pair = "bench"},
+      *this,
+      *this};
   std::vector<client::Association> ids_;
   absl::flat_hash_map<client::Association, uint32_t> indices_;
   std::vector<client::Event> events_;

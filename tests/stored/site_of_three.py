@@ -80,7 +80,7 @@ class Site:
 
     def attach(self, *names):
         sockets = [self.folder / f"run-{name}/application.sock" for name in names]
-        return hitless.Client("app", sockets, auto_commit=False)
+        return hitless.Client("app", sockets, auto_commit=False, pair="stored" if names[0] in "ab" else "peer")
 
 
 def receive(client, kind, count=1):

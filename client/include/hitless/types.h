@@ -62,10 +62,8 @@ struct Options {
   // this a backlog of those starves the deliveries.
   size_t receive_buffer = 16 << 20;
   std::chrono::milliseconds silence_timeout{500};  // with a silent TCP endpoint, before it is dialled again
-  // The pair's name. An endpoint of any other is refused. If it is empty, it is the pair that the key file names.
-  // If that names none, the library waits until all endpoints agree. One that is reached without NAT speaks for its
-  // mate's management address. For any other silent endpoint, such as a Unix socket, the library waits at its start,
-  // and Reachability says why.
+  // The pair's name. An endpoint of any other is refused. If it is empty, it is the pair that the key file's first line
+  // names, or else that in the environment variable HITLESS_PAIR. One of the three must name it.
   std::string pair;
 };
 

@@ -16,7 +16,8 @@ def application_command(setting):
     """All but the gateway's endpoints."""
     records = setting.path(APPLICATION_RECORDS)
     records.mkdir(exist_ok=True)
-    command = [setting.application(), "--name", configuration.APPLICATION, "--record", records]
+    command = ["env", f"HITLESS_PAIR={setting.pair}"] if setting.plan else []  # A plan's key names no pair.
+    command += [setting.application(), "--name", configuration.APPLICATION, "--record", records]
     command += ["--key-file", configuration.key_file(setting, "application")]
     command += ["--associations", peers.write_gateway_table(setting, setting.path("application.table"), "listen")]
     return command + ["--schedule", peers.outbound_schedule(setting), *setting.rogue_option]
@@ -95,7 +96,7 @@ class SingleGateway(Subject):
         prelude = f"umount --lazy --quiet {disks}; "
         prelude += 'mount -t tmpfs settings /proc/sys/net && mkdir /proc/sys/net/sctp && exec "$@"'
         command = ["unshare", "--mount", "sh", "-c", prelude, "sh", setting.hitless(), "exec"]
-        command += ["--aside", setting.path("aside.sqlite")]
+        command += ["--pair", setting.pair, "--aside", setting.path("aside.sqlite")]
         command += ["-a", configuration.APPLICATION, "--key-file", configuration.key_file(setting, "application")]
         command += ["--gateway", ",".join(self.endpoints(host)), "--", setting.tool("hitless-socket-peer")]
         command += peers.stack_options(setting, "linux", [setting.network.service["a"]], setting.network.udp_port)

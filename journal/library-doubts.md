@@ -34,7 +34,8 @@ A third outcome, "unknown", would have broken those programs too. Only to record
 
 My first plan sent it again as the next lineage's owner. That leaves it open for ever if a twin wins that lineage. So the gateway records a carried release from any instance.
 
-A release that was never sent fails, without effect. That includes one which waited for a commit that was written off, since that commit may have held all that came of the messages.
+At first every release that was never sent failed. The simulator then showed a program that releases without waiting get those messages again, so they are carried too.
+Only one that waited for a commit which was written off fails, without effect. That commit may have held all that came of the messages, and to wait for a new one would hang a program that is blocked in the release.
 While testing I found that a caller who tried again after such a failure, and after the next `Spooled`, was told yes for an empty release. It is now told that it failed.
 
 ## A spool that waits

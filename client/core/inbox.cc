@@ -67,7 +67,7 @@ void Inbox::TakeBackMessages(absl::FunctionRef<bool(const Entry&)> is_left) {
 }
 
 void Inbox::PushLost() {
-  for (Entry& entry : entries_) entry.is_return |= !std::exchange(entry.own, true);
+  for (Entry& entry : entries_) entry.own = true;
   PushOwn({Lost{}});
   ++losses_waiting_;
   wal_resumptions_.emplace_back();

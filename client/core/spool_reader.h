@@ -29,6 +29,8 @@ class SpoolReader {
   bool wants_flush() const { return has_new_release_ || wants_blocks(); }
   // While the ownership is in doubt, Read gives nothing.
   void Hold(bool held) { is_held_ = held; }
+  // Its log may or may not have the open releases. Only to record them again gives a true answer.
+  void OnLineageEnded(RequestNumber accepted);
   void OnOwnershipEnded();
   void OnDeposed(const Session& owner) { reporter_.OnDeposed(owner); }
 
@@ -80,7 +82,6 @@ class SpoolReader {
   struct PendingRelease {
     mailbox::ReleaseId id;
     std::deque<mailbox::ReleasedNames> parts;
-    Lineage in;  // whose log is to have it
     // It waits until this request is accepted. A commit may hold all that came of the released messages, and a deposed
     // owner's never takes effect.
     RequestNumber after;

@@ -177,6 +177,16 @@ TEST_F(UnansweredRelease, SucceedsOnlyOnceTheNextLineageHasRecordedIt) {
   EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "two", "unknown accepted"));
 }
 
+TEST_F(UnansweredRelease, IsFollowedIntoTheNextLineageByOneThatWaitedBehindIt) {
+  AskInVain();
+  ASSERT_THAT(Read(1), ElementsAre("two"));
+  AskInVain();
+  BeginThird();
+  Run(600ms);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "unknown accepted"));
+}
+
 // The ended lineage's log may have it, so to say that it has failed could lose its messages.
 TEST_F(UnansweredRelease, IsRecordedThoughATwinOwnsTheNextLineage) {
   AskInVain();

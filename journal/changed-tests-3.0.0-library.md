@@ -6,3 +6,9 @@
 | `Relays.FirstSuchCommitThatMeetsAMateOfVersion1IsDroppedAndThenRefused` | The table and relaying are refused beside a mate of 1.0.0. | Deleted. | No such mate can join any more. |
 | `Workers.CommitThatNamesAnothersAssociationIsRefusedWhole`, now `ProgressOrPlainSendOnAnothersAssociationIsRefusedWhole` | Beside a mate of 1.0.0, a commit that sends on another worker's association is refused whole. So are a plain send and progress there. | The last two, and the commit with that progress now has a send of the worker's own, which must not leave. | Such a commit is always relayed now. That a refused commit has no effect is still shown. |
 | The simulator's application | No spool gives an instance a letter that it has asked to release, unless it was deposed. | Nor unless the library has said that this release has failed. | The library used to call such a release held though no gateway had it, which was the bug. A failed release must still come again, and one that succeeded must not. |
+| `Site.OwnerThatLearnsOfItsDepositionAfterATakeoverCannotTellWhatWasSent`, now `*IsToldWhatWasAccepted` | A send that the gateway had accepted comes back as unknown, and also reaches the peer. | It reaches the peer, and does not come back. | The notice was the bug. `UnheardAcceptance` shows that a send which was dropped still comes back. |
+| `Site.KnownBugStallIsToldWhenStuckPeersHoldAllSendMemory` | It had to fail. | It passes, unchanged. | |
+| `TwoPairs.*` and `OnePair.*` of a library that is not told its pair, `EndpointOfAPair.*`, three mutants of that guess, and `test_start.py` | Such a library takes a pair only if all endpoints agree. The known bug demanded that it take none. | It cannot be opened (`test_an_application_that_names_no_pair_is_not_opened`). One that is told starts beside any silent endpoint, and refuses another pair. | That is what the known bug demanded. The guess is deleted. |
+| Rigs that named no pair | | They name it. | Nothing that they check has changed. |
+| `BesideAStuckPeer.KnownBugDeadlyMessageIsSetAsideThoughNoWorkerLivesForOverThreeSeconds`, now `OutsideKillsMakeAMessageOnlySuspectAndLoseNone` | It had to fail: with workers that are killed every 3 s, only the deadly message is set aside. | In the same history the deadly one is set aside in the end, and the innocent one is still there exactly once. | No design can always tell the two: see [limits.md](limits.md#a-message-is-blamed-for-outside-kills). |
+| `test_commits.py`, `test_requests.py`, `AsideTest.AnImportWithABadLine*` | The reason is `deadly`. | It is `suspect`. | Only the word has changed. A new test imports the old one. |

@@ -73,6 +73,7 @@ class Core {
     kNo,
     kFinished,  // with events in hand, of which it may yet die
     kInOrder,
+    kIdle,  // It is closing without Finish, and has nothing in hand.
   };
 
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);

@@ -67,7 +67,8 @@ Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outl
     echoed_ = role_.stamp;
     announced_ = presence;
     pinged_at_ = now;
-    AppendRecord(output_, frame::Ping{presence.instance, now, echoed_, presence.occupation, outlived});
+    AppendRecord(output_,
+                 frame::Ping{presence.instance, now, echoed_, presence.occupation, outlived, presence.has_finished});
   }
   if (!output_.empty()) {
     transport_.Write(endpoint_, output_);

@@ -15,6 +15,7 @@ class Link {
   struct Presence {
     mailbox::InstanceId instance;
     frame::Occupation occupation = frame::Occupation::kAtWork;
+    bool has_finished = false;
 
     friend bool operator==(const Presence&, const Presence&) = default;
   };

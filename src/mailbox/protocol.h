@@ -92,11 +92,12 @@ struct Ping {
   Instant sent_at;              // by the library's clock
   std::optional<Instant> echo;  // the latest Role's stamp
   Occupation occupation = Occupation::kAtWork;
-  DeliveryNumber outlived;  // The application has taken this delivery, and has come back for more.
+  DeliveryNumber outlived;           // The application has taken this delivery, and has come back for more.
+  std::optional<bool> has_finished;  // It has called Finish, and nothing since. A library of 2.0.1 does not say.
   static void Fields(auto& self, auto&& visit) {
     bool always_true = true;  // as version 2.0.1 expects
     visit(self.instance, self.sent_at, self.echo, Appended(self.occupation), Appended(self.outlived),
-          Appended(always_true));
+          Appended(always_true), Appended(self.has_finished));
   }
 };
 

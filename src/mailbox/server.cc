@@ -161,10 +161,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
           [&](const frame::Hello& hello) { return Greet(connection, hello); },
           [&](const frame::Attach& attach) { return OnAttach(connection, attach); },
           [&](const frame::Ping& ping) {
-            if (!attachment && !connection.candidacy) Rename(connection, ping.instance);
-            connection.delay.OnStamp(connection.last_heard, ping.sent_at);
-            connection.OnPing(ping);
-            OnEcho(connection, ping);
+            OnPing(connection, ping);
             return Outcome();
           },
           [&](const frame::Credit& credit) {
@@ -209,7 +206,17 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
       *decoded);
 }
 
-void Server::OnEcho(const Connection& connection, const frame::Ping& ping) {
+void Server::OnPing(Connection& connection, const frame::Ping& ping) {
+  using enum frame::Occupation;
+  if (!connection.attachment && !connection.candidacy) Rename(connection, ping.instance);
+  connection.delay.OnStamp(connection.last_heard, ping.sent_at);
+  absences_.OnHeard(connection.application);
+  if (ping.has_finished.value_or(connection.occupation == kAtWork && ping.occupation == kAtRest)) {
+    absences_.OnFinished(connection.application);
+  } else if (ping.occupation == kAtWork) {
+    absences_.OnAtWork(connection.application);
+  }
+  connection.OnPing(ping);
   if (ping.echo && *ping.echo <= connection.last_heard) proven_at_ = std::max(proven_at_, *ping.echo);
 }
 
@@ -236,6 +243,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
                    "the application's library, or its `hitless exec`, is older than 2.0.1; upgrade it"};
   }
   connection.greeted = true;
+  absences_.OnHeard(connection.application);
   connection.greeted_at = connection.last_heard;
   Announce(connection);
   return std::nullopt;
@@ -480,6 +488,7 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
+  if (service_) service_->engine.SetAbsences(now, absences_.absences());
   if (now >= looked_at_ + frame::kRoleInterval) {
     looked_at_ = now;
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));
@@ -579,6 +588,12 @@ std::set<std::string> Server::NamesHeardSince(Instant since) const {
     if (refused_at + kRefusedOneReturnsWithin >= since) names.erase(name);
   }
   return names;
+}
+
+void Server::CountAbsences(std::set<std::string> unheard, Duration step) {
+  std::erase_if(unheard, AsideQueue::IsMailboxOfOne);
+  std::erase_if(unheard, RetainedReads::IsMailboxOfOne);
+  absences_.Count(unheard, step);
 }
 
 std::vector<ApplicationStatus> Server::Describe() const {

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/event_log.h"
 #include "base/time.h"
+#include "mailbox/absence_clocks.h"
 #include "mailbox/aside_queue.h"
 #include "mailbox/counters.h"
 #include "mailbox/disputes.h"
@@ -88,6 +89,8 @@ class Server {
   Duration unfinished_for() const { return unfinished_for_; }
   std::vector<ApplicationStatus> Describe() const;
   std::set<std::string> NamesHeardSince(Instant since) const;
+  // As in AbsenceClocks::Count.
+  void CountAbsences(std::set<std::string> unheard, Duration step);
   // Tests the way to every application and back.
   void AskAll(Instant now);
   // When the latest Role was sent that any of them has answered.
@@ -131,7 +134,7 @@ class Server {
   bool DeliverTo(Connection& connection);
   bool IsWithheldFrom(const Connection& connection);
   void FlagCopiedMessages(Instant now);
-  void OnEcho(const Connection& connection, const frame::Ping& ping);
+  void OnPing(Connection& connection, const frame::Ping& ping);
   bool ReviewDisputes();
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
@@ -182,6 +185,7 @@ class Server {
   Instant proven_at_ = kLongAgo;
   SendMemory send_memory_;
   Succession succession_;
+  AbsenceClocks absences_{config_, log_};
   WorkerTimeout worker_timeout_;
   std::map<std::string, Regrouping> regroupings_;  // the applications whose workers are to change
   std::map<std::string, MessageAge> ages_;

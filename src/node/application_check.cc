@@ -23,6 +23,23 @@ void ApplicationCheck::Step(const mailbox::Store& mailboxes, bool reads_input) {
   audiences_[Index(self)].Step(ours, mates);
   if (mates) audiences_[Index(Other(self))].Step(*mates, ours);
   heard_by_standby_alone_ = (ours ^ mates.value_or(ours)) & (context_.membership.primary() ? ~ours : ours);
+  CountAbsences(mates, is_shared, reads_input);
+}
+
+// The application may be on the other machine, or behind the management network. So its silence counts only while the
+// mate is heard there, and this node is awake and reads.
+void ApplicationCheck::CountAbsences(const std::optional<pair::ApplicationSet>& mates, bool is_shared,
+                                     bool reads_input) {
+  constexpr Duration kCountEvery = 100ms;
+  if (context_.watch.AwakeSince(counted_at_) < kCountEvery) return;
+  const Duration step = context_.watch.AwakeSince(std::exchange(counted_at_, context_.watch.awake()));
+  std::set<std::string> unheard;
+  for (const std::string& name : known_) {
+    if (names_.contains(name)) continue;
+    if (!mates || (roster_.Read(roster_.Tell({name}), is_shared) & ~*mates).any()) unheard.insert(name);
+  }
+  const bool is_mate_heard = context_.config.pair.single || context_.mate.WorksBothWays(pair::Network::kManagement);
+  server_.CountAbsences(unheard, reads_input && is_mate_heard ? step : 0s);
 }
 
 // An application that the configuration no longer names keeps its associations, and so its mailbox.
@@ -30,9 +47,9 @@ void ApplicationCheck::RenewRoster(const mailbox::Store& mailboxes) {
   constexpr Duration kRenewEvery = 200ms;
   if (context_.watch.AwakeSince(renewed_at_) < kRenewEvery) return;
   renewed_at_ = context_.watch.awake();
-  std::set<std::string> names = context_.config.sctp.Applications();
-  for (const auto& [name, mailbox] : mailboxes.mailboxes()) names.insert(name);
-  roster_ = pair::Roster(names);
+  known_ = context_.config.sctp.Applications();
+  for (const auto& [name, mailbox] : mailboxes.mailboxes()) known_.insert(name);
+  roster_ = pair::Roster(known_);
 }
 
 pair::Finding ApplicationCheck::FindingOf(Side side) const {

@@ -6,10 +6,11 @@
 
 namespace hitless::node {
 
-// The check `application`: whether each machine hears every application that the other does.
+// The check `application`: whether each machine hears every application that the other does. It also tells the
+// server which applications neither hears.
 class ApplicationCheck {
  public:
-  ApplicationCheck(const Context& context, const mailbox::Server& server) : context_(context), server_(server) {}
+  ApplicationCheck(const Context& context, mailbox::Server& server) : context_(context), server_(server) {}
 
   // While input lies unread, an application's silence means nothing.
   void Step(const mailbox::Store& mailboxes, bool reads_input);
@@ -23,10 +24,13 @@ class ApplicationCheck {
 
  private:
   void RenewRoster(const mailbox::Store& mailboxes);
+  void CountAbsences(const std::optional<pair::ApplicationSet>& mates, bool is_shared, bool reads_input);
 
   const Context& context_;
-  const mailbox::Server& server_;
-  pair::Roster roster_;
+  mailbox::Server& server_;
+  std::set<std::string> known_;
+  pair::Roster roster_;  // of those
+  AwakeTime counted_at_ = context_.watch.awake();
   AwakeTime renewed_at_ = kLongAgoAwake;
   uint64_t shared_roster_ = 0;  // its digest, while the mate has the same
   std::set<std::string> names_;

@@ -5,6 +5,7 @@
 #include "sctp/containers/prefetch.h"
 #include "sctp/dispatcher.h"
 #include "sctp/handshake/order_desk.h"
+#include "sctp/sweeps/absence_sweep.h"
 #include "sctp/sweeps/invitation_sweep.h"
 #include "sctp/sweeps/peer_sweep.h"
 #include "sctp/sweeps/takeover_sweep.h"
@@ -39,6 +40,7 @@ struct Engine::Parts {
   TakeoverSweep sweep{context, association_table, initiator};
   InvitationSweep invitation_sweep{context, association_table};
   PeerSweep peer_sweep{context, association_table};
+  AbsenceSweep absence_sweep{context, association_table};
 };
 
 Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
@@ -118,7 +120,8 @@ void Engine::OnWindowOpened(AssociationId id) {
 Instant Engine::Flush(Instant now, Duration linger) {
   parts_->common.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
-  const Instant sweeps = std::min({parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step()});
+  const Instant sweeps = std::min(
+      {parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step(), parts_->absence_sweep.Step()});
   const Instant associations = parts_->association_table.Flush(std::max(linger, parts_->common.throttle.sack_delay()));
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
@@ -176,6 +179,12 @@ std::optional<std::string> Engine::Give(Instant now, Directive directive, const 
   Settle();
   if (directive == Directive::kUnblock) parts_->dialer.OnReconfigured();
   return parts_->peer_sweep.Give(directive, whom);
+}
+
+void Engine::SetAbsences(Instant now, const Absences& absences) {
+  if (!parts_->common.absent.Set(absences)) return;
+  parts_->common.now = now;
+  parts_->absence_sweep.Begin();
 }
 
 Duration Engine::work() const {

@@ -6,6 +6,7 @@
 #include "sctp/context/status.h"
 #include "sctp/shards/shard_host.h"
 #include "sctp/state/store.h"
+#include "sctp/types/absence.h"
 #include "sctp/types/counters.h"
 #include "sctp/types/evidence.h"
 #include "sctp/types/packet_sink.h"
@@ -67,6 +68,8 @@ class Engine {
   void Reconfigure(Instant now);
   // Carries out an operator's directive, or returns why not.
   std::optional<std::string> Give(Instant now, Directive directive, const Selector& whom);
+  // These applications are gone, so their associations are shut down and refused. Repeating it costs next to nothing.
+  void SetAbsences(Instant now, const Absences& absences);
   // All that it has done so far, by the prices in work.h.
   Duration work() const;
 

@@ -6,6 +6,7 @@
 #include "sctp/context/recent_shutdowns.h"
 #include "sctp/context/throttle.h"
 #include "sctp/state/store.h"
+#include "sctp/types/absent_applications.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::sctp {
@@ -32,6 +33,7 @@ struct Common {
   bool has_standby = false;
   bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};
+  AbsentApplications absent{};
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
   ReceiveMemory memory{config, store, startup.limits_may_have_fallen};

@@ -103,6 +103,10 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
     }
     if (RefuseIfAddressesAreNew(incoming, offer, *existing)) return nullptr;
   }
+  if (context_.common.absent.Refuses(owner->application, incoming.header.destination_port)) {
+    return Refuse(incoming, offer.tag, "an INIT while its application is absent",
+                  Objection{CauseCode::kUserInitiatedAbort, AsBytes("the application is gone")});
+  }
   Answer(incoming, offer, existing, *owner);
   return nullptr;
 }

@@ -62,6 +62,7 @@ void Dialer::Visit(size_t index) {
   if (context_.store.orders().Holds(dial)) {
     held_.push_back(index);
   } else if (table.size() < context_.config.max_associations &&
+             !context_.common.absent.Refuses(dial.application, dial.port) &&
              Admit(context_, dial.addresses, dial.port, dial.local_port) == Admission::kGranted) {
     open_.emplace(initiator_.Open(dial), index);
   } else {

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "sctp/types/absence.h"
 #include "sctp/types/affiliation.h"
 #include "sctp/types/config.h"
 #include "sctp/types/tsn.h"
@@ -149,6 +150,7 @@ struct Control {
 
   // For every fact.
   State state = State::kCookieWait;
+  Protocol protocol = Protocol::kUnknown;  // of the first message, either way, that named one; appended like the next
   uint16_t lowered_mtu = 0;    // what probes have found, if that is less than the group's. The Image appends it.
   wire::Tsn newest_refused{};  // see ChunkRefused; appended too
   AssociationId id;

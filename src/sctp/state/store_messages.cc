@@ -13,6 +13,12 @@ bool Receive(Tcb& tcb, Tsn tsn) {
   return true;
 }
 
+void NoteProtocol(Tcb& tcb, const Message& message) {
+  const Protocol named =
+      tcb.protocol == Protocol::kUnknown ? ProtocolOfPayload(message.payload_protocol) : tcb.protocol;
+  if (named != tcb.protocol) tcb.protocol = named;  // Another thread reads that line of the cache for every message.
+}
+
 void AddUnread(Tcb& tcb, PeerUsage& peer, size_t bytes) {
   for (Unread* unread : {&tcb.unread, &peer.unread}) {
     unread->bytes += bytes;
@@ -77,6 +83,7 @@ void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
     Ssn& next_ssn = tcb.inbound.next_ssn[message.stream];
     next_ssn = next_ssn.next();
   }
+  NoteProtocol(tcb, message);
   PeerUsage& peer = UsageOf(tcb, part);
   ++peer.counters.messages_received;
   peer.counters.bytes_received += message.payload.size();
@@ -156,6 +163,7 @@ bool Store::On(const SendQueued& fact, StorePart* part) {
   Tcb* const tcb = TouchIfUp(fact.id, part);
   const auto push = [&](SendQueue& queue) { return tcb->state == State::kEstablished && queue.Push(fact.send); };
   if (!ChangeSendQueue(tcb, push, part)) return false;
+  NoteProtocol(*tcb, fact.send.message);
   PeerCounters& counters = UsageOf(*tcb, part).counters;
   ++counters.messages_sent;
   counters.bytes_sent += fact.send.message.payload.size();

@@ -34,7 +34,7 @@ struct Image {
     std::array<uint8_t, 10> unused{};
     visit(self.control, self.inbound, self.outbound, Appended(unused), Appended(self.control.addresses.translated),
           Appended(self.control.lowered_mtu), Appended(self.control.newest_refused),
-          Appended(self.control.steering.is_usrsctp));
+          Appended(self.control.steering.is_usrsctp), Appended(self.control.protocol));
   }
 };
 

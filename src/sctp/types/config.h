@@ -131,6 +131,9 @@ struct Config {
   // unattended. Off because instances that crash for another reason, such as a bad configuration, would have good
   // messages taken out of their streams. Set it where that is the lesser harm. See journal/pair-holds-set-aside.md.
   std::map<std::string, uint32_t> max_deliveries;
+  // By application: for how long no instance may be heard, before its associations are shut down and refused. Zero is
+  // never. Without an entry only those of NGAP and S1AP are: see mailbox/absence_clocks.h.
+  std::map<std::string, Duration> absent_after;
   std::map<std::string, size_t> table_memory;  // by application
   std::set<std::string> Applications() const {
     std::set<std::string> names;

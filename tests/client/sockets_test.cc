@@ -15,7 +15,7 @@ struct FixedRandom : Random {
 class LibrarySockets : public ::testing::Test {
  protected:
   void SetUp() override {
-    const Options options{.application = "app", .endpoints = {path_}};
+    const Options options{.application = "app", .endpoints = {path_}, .pair = "site"};
     std::string error;
     const Endpoint endpoint = Endpoint::Resolve(path_, error).value();
     ASSERT_EQ(bind(listener_.get(), reinterpret_cast<const sockaddr*>(&endpoint.address), endpoint.address_size), 0);

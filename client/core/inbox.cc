@@ -248,8 +248,9 @@ void Inbox::ReturnAfterDeposition(SendFailed send) {
 }
 
 bool Inbox::readable() const {
-  return has_entry() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
-         spooled_ || is_spool_wait_due() || IsWalResumptionDue() || (report_acceptance_ && to_report_ > reported_);
+  return has_entry() || IsReturnDue() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
+         spooled_ || is_spool_wait_due() || IsWalResumptionDue() ||
+         (report_acceptance_ && to_report_ > reported_ && !has_own_waiting());
 }
 
 }  // namespace hitless::client

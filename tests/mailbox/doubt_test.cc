@@ -110,6 +110,16 @@ TEST_F(SilentOwner, DoubtsWhatWaitsAheadOfALostToo) {
   EXPECT_EQ(events.front(), "lost");
 }
 
+TEST_F(SilentOwner, IsNotWokenForWhatWaitsBehindHeldMessages) {
+  ColdStart();
+  Run();
+  ASSERT_EQ(owner.Commit({{id, "too late"}}, ""), Status::kOk);
+  machines[1].silent = true;
+  Run(200ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+  EXPECT_FALSE(owner.core.readable());
+}
+
 TEST_F(SilentOwner, LeavesToTheSpoolWhatItHasHungOver) {
   b().kept = {{kFirst, offered()}};
   const Bytes wal = a().replica->log;

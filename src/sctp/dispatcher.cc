@@ -88,8 +88,9 @@ void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
 }
 
 // RFC 9260 would end the association, whichever path the rejection is for. See Paths::OnRejected.
-void Dispatcher::OnRejected(const Tcb& tcb, const Route& route, const Ending& ending) {
-  if (!tcb.is_up() || association_table_.Attend(tcb).OnRejected(route)) return association_table_.Close(tcb, ending);
+void Dispatcher::OnRejected(const Tcb& tcb, const Route& route, const Ending& ending, bool through_mate) {
+  if (!tcb.is_up() || association_table_.Attend(tcb).OnRejected(route, through_mate))
+    return association_table_.Close(tcb, ending);
   context_.Complain("path_rejected", "a rejection of one of an association's paths", route);
 }
 
@@ -144,7 +145,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
     if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, Ending::ForgottenShutdown());
     // It may be from before the path began to work. If it still holds, our own packets will draw another.
     if (incoming.may_be_a_copy() && tcb->is_up()) return;
-    OnRejected(*tcb, incoming.route, Ending::Aborted(chunk, "the peer does not know it"));
+    OnRejected(*tcb, incoming.route, Ending::Aborted(chunk, "the peer does not know it"), incoming.through_mate());
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
     if (tcb->state == State::kShutdownAckSent) association_table_.Close(*tcb, Ending::ForgottenShutdown());
   } else if (!incoming.replayed()) {

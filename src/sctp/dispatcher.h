@@ -24,7 +24,7 @@ class Dispatcher {
   void Dispatch(Incoming& incoming);
   void RetryEarlyInits();
   void OnUnknownTag(const Incoming& incoming);
-  void OnRejected(const Tcb& tcb, const Route& route, const Ending& ending);
+  void OnRejected(const Tcb& tcb, const Route& route, const Ending& ending, bool through_mate = false);
   // Returns whether the packet has been dealt to a shard.
   bool DealOrSettle(const Datagram& datagram, const Incoming& incoming);
   const Tcb* FindByTag(const Incoming& incoming) const;

@@ -109,6 +109,38 @@ TEST_F(Nat, LateCopyOfARejectionEndsNothing) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
 }
 
+class NatBeforeTheStandby : public Nat {
+ protected:
+  void RejectStandbysPath(Arrival arrival) {
+    Connect();
+    gateway.engine().SetMateServes(gateway.now(), true);
+    gateway.Flush();
+    peer.AnswerEveryHeartbeat();
+    gateway.Advance(2s);
+    peer.AnswerEveryHeartbeat();
+    gateway.Advance(500ms);
+    peer.Take();
+    Route opened = peer.route;
+    opened.local = kSideB;
+    gateway.Receive(opened, peer.Build(peer.tag, peer.Plain(kAbort, {}, wire::kTagReflected)), arrival);
+    gateway.Flush();
+  }
+};
+
+TEST_F(NatBeforeTheStandby, FreshRejectionEndsTheAssociation) {
+  RejectStandbysPath(Arrival::kDirect);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
+TEST_F(NatBeforeTheStandby, RejectionThatHasWaitedInTheLinkIsCheckedOnThePathInUse) {
+  RejectStandbysPath(Arrival::kRelayed);
+  EXPECT_TRUE(inbox().downs.empty());
+  EXPECT_FALSE(peer.Take(kHeartbeat).empty());
+  EXPECT_GT(std::ranges::count(peer.taken, peer.route, &SentPacket::route), 0);
+  RejectByAbort(peer.route);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
 // journal/bug-nat-passes-only-heartbeats.md
 class NatWithStaleTags : public Nat {
  protected:

@@ -31,9 +31,9 @@ class Association {
   bool IsPredicted(const Incoming& incoming) const;
   Outcome OnPredictedPacket(const Incoming& incoming);
   // See Paths::OnRejected.
-  bool OnRejected(const Route& route) {
+  bool OnRejected(const Route& route, bool through_mate) {
     Path* const path = paths_.Find(route.local, route.remote);
-    return path && paths_.OnRejected(*path);
+    return path && paths_.OnRejected(*path, through_mate);
   }
   // Whether the peer has fallen silent on every path. If not, it is asked, so that a later call will know.
   bool ProvesSilent();

@@ -190,7 +190,7 @@ bool Paths::MayStillWork(const Path& path) const {
 
 // A NAT rejects a path that has never worked, and forgets one that has been out of use. But a peer that has forgotten
 // the association will reject the heartbeat on the best path too.
-bool Paths::OnRejected(Path& path) {
+bool Paths::OnRejected(Path& path, bool through_mate) {
   const bool has_worked = HasWorked(tcb_, path);
   // Only on the path of the handshake has a NAT surely seen this association's tags.
   Path* const first = Find(tcb_.local_addresses.front(), DestinationOf(path).address);
@@ -203,9 +203,10 @@ bool Paths::OnRejected(Path& path) {
   const bool has_moved = !IsOwn(path) && IsUsable(path) && path.answered_at < context_.common.mates_address_moved_at;
   // A wall may have opened between two probes, and the answer to the second have overtaken the rejection of the first.
   constexpr Duration kLongestOvertaking = 20ms;
-  const bool has_just_answered = context_.now < path.answered_at + kLongestOvertaking;
+  // One that the mate has relayed may have waited in the link for any time.
+  const bool may_be_overtaken = through_mate || context_.now < path.answered_at + kLongestOvertaking;
   const bool has_better = &path != &Best() && Best().errors == 0 && HasWorked(tcb_, Best());
-  if (has_worked && !(has_better && (has_moved || has_just_answered || path.errors > 0))) return true;
+  if (has_worked && !(has_better && (has_moved || may_be_overtaken || path.errors > 0))) return true;
   CountAgainst(path);
   if (has_worked) Suspect(Best(), Path::Suspicion::kWorthAsking);
   return false;

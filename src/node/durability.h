@@ -12,7 +12,7 @@ constexpr Duration kLongShut = 1s;
 // The primary's commit rule: output waits for both memories, and for one disk that *counts*.
 //
 // This machine's disk always counts. The mate's counts unless our WAL may end in `Sole`, under the id that the record
-// names. tests/model/disks.pml has these rules.
+// names. tests/model/notes.pml has these rules.
 //
 //          the mate's disk is away, and ours works
 //   shared ---------------------------------------> sole

@@ -27,7 +27,10 @@ void RecordTrust::WeighReset(const Standing& node) {
 
   // Our next heartbeat lets a primary that sees the reset too restore the record, and go on without us.
   const NodeStatus& mate = context_.mate.node_status();
-  if (mate.member == record()->primary) {
+  if (node.is_displaced) {
+    // It has no say, and no addresses at which to hear that the primary has tried another store.
+    context_.arbiter.SetMayBeRestoredIn(std::nullopt);
+  } else if (mate.member == record()->primary) {
     const bool agrees = mate.arbiter_was_reset && mate.reading == context_.arbiter.reading();
     context_.arbiter.SetMayBeRestoredIn(agrees ? std::optional(mate.other_store) : std::nullopt);
   }

@@ -203,6 +203,24 @@ TEST_P(LongOutage, DoesNotCountAsTimeToAnswerAKnock) {
 }
 
 // B takes A's dead process for alive for so long that it does not hear the next, which begins another cluster.
+TEST_F(Pair, DisplacedNodeFindsARecordThatWasRestoredUnheardInAThirdStore) {
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  b_->config.machine = "displaced";
+  Run(1s);
+  Record restored = *world_.store.record;
+  world_.store = {.arbiter = 2};
+  a_->swaps_reach_arbiter = false;
+  Run(2s);
+  ASSERT_TRUE(a_->arbiter.after_reset() && b_->arbiter.after_reset());
+  a_->running = false;
+  restored.arbiter = 3;
+  restored.sequence += 100;
+  world_.store = {.arbiter = 3, .revision = 1, .record = restored};
+  Run(2s);
+  EXPECT_EQ(b_->arbiter.reading(), world_.store);
+  EXPECT_TRUE(b_->membership.may_leave());
+}
+
 TEST_F(Pair, PrimaryIsNotTakenForRestartedOnTheWordOfItsPredecessor) {
   b_->config.suspect_after = 10s;
   a_ = std::make_unique<Machine>(world_, Side::kA);

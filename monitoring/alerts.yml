@@ -81,6 +81,19 @@ groups:
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write a spool, or has one that is damaged."
 
+      - alert: HitlessSpoolAwaitsMachine
+        expr: hitless_spools_wait_for == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }} offers no spool until {{ $labels.machine }} is back. If it is lost, run `hitless spool give-up {{ $labels.machine }}`."
+
+      - alert: HitlessSpoolLate
+        expr: hitless_spools_late > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} has a spool that came too late to be offered. Export it."
+
       - alert: HitlessUnfenced
         expr: hitless_fenced == 0 and on (pair, node) hitless_redundant
         for: 1m

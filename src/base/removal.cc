@@ -10,8 +10,7 @@ std::optional<Permit> PermitRemoval(const Proof& proof) {
                          [](proof::CopiesSaved copies) { return !copies.is_any_unsaved; },
                          [](proof::OwnersWord word) { return word.is_given; },
                          [](proof::SuccessorInTurn successor) { return successor.is_taken; },
-                         [](proof::LaterCopy copy) { return copy.is_provisional && copy.is_of_its_lineage; },
-                         [](proof::NoOtherPart part) { return !part.may_be_elsewhere; }};
+                         [](proof::LaterCopy copy) { return copy.is_provisional && copy.is_of_its_lineage; }};
   return std::visit(holds, proof) ? std::optional(Permit()) : std::nullopt;
 }
 

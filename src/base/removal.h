@@ -45,15 +45,10 @@ struct LaterCopy {
   bool is_of_its_lineage = false;  // a whole copy that is safe
 };
 
-// For fragments whose messages no copy has completed.
-struct NoOtherPart {
-  bool may_be_elsewhere = true;
-};
-
 }  // namespace proof
 
 using Proof = std::variant<proof::WholeWal, proof::MemoryInstead, proof::CopiesSaved, proof::OwnersWord,
-                           proof::SuccessorInTurn, proof::LaterCopy, proof::NoOtherPart>;
+                           proof::SuccessorInTurn, proof::LaterCopy>;
 
 class Permit {
   explicit Permit() = default;

@@ -89,10 +89,12 @@ struct SpoolOptions {
   std::vector<std::string> ids;  // none for all
   std::string format = "jsonl";  // or "pcap"
   std::string file = "-";
+  std::string machine;  // to give up
 };
 Outcome SpoolList(const host::Config& config, Format format);
 Outcome SpoolExport(const host::Config& config, const SpoolOptions& options);
 Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, Format format);
+Outcome SpoolGiveUp(const host::Config& config, const std::string& machine, Format format);
 
 struct InitOptions {
   std::string pair;

@@ -407,6 +407,12 @@ class CommandLine {
         *spool, "remove", "Remove spools for good, unread.",
         [this](Config config) { return SpoolRemove(config, spool_, format()); }, About::kPair));
     Option(remove, "--id", "ID", spool_.ids, "Which")->delimiter(',')->allow_extra_args(false)->required();
+    CLI::App* give_up = WithJson(AddTo(
+        *spool, "give-up", "Offer the spools without a lost machine's copy. What only that has is then never offered.",
+        [this](Config config) { return SpoolGiveUp(config, spool_.machine, format()); }, About::kPair));
+    give_up->remove_option(give_up->get_option("file"));  // Here the word that follows is the machine.
+    Option(give_up, "-c,--config", "FILE", config_file_, "The configuration file, if not $HITLESS_CONFIG");
+    give_up->add_option("machine", spool_.machine, "As `hitless status` names it")->type_name("NAME")->required();
   }
 
   CLI::App* WithEtcd(CLI::App* command) {

@@ -132,7 +132,7 @@ Outcome SpoolList(const host::Config& config, Format format) {
   if (!on_disk.ok()) return on_disk.status();
   Json spools = Json::array();
   for (const spool::Index& index : *on_disk) {
-    if (!index.is_leftover() && !index.is_spent())
+    if (!index.is_empty() && !index.is_spent())
       spools.push_back(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
   }
   for (const Json& spool : SpoolsInMemory(config)) spools.push_back(spool);
@@ -178,6 +178,7 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   const auto exporter = options.format == "pcap" ? ExportAsPcap(file.get(), config) : ExportAsJsonLines(file.get());
   std::string damaged;
   for (const spool::Index& index : *spools) {
+    if (index.is_empty() && !index.is_leftover()) continue;
     const spool::SpoolId id = index.label.id;
     const SpoolFilter filter = filters.For(index);
     const auto give_items = [&](SpoolExporter& to) -> absl::StatusOr<bool> {

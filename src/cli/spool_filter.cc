@@ -43,8 +43,7 @@ bool IsOlder(const spool::Index& copy, const spool::Index& later) {
 bool Supersedes(const spool::Index& later, const spool::Index& older) {
   const std::string& application = older.label.application;
   if (later.label.application != application || later.label.lineage != older.label.lineage) return false;
-  const bool is_whole = !later.is_leftover() && !later.is_damaged() && !later.head->is_partial &&
-                        !later.head->is_salvaged && later.head->lacks_through == mailbox::DeliveryNumber{};
+  const bool is_whole = later.is_whole() && later.head->lacks_through == mailbox::DeliveryNumber{};
   if (!is_whole || older.head->is_salvaged || !IsOlder(older, later)) return false;
   if (later.head->summary.exact) return true;
   if (mailbox::RetainedReads::IsMailboxOfOne(application)) return false;

@@ -17,14 +17,19 @@ namespace {
 constexpr Duration kRemovalTimeout = 15s;
 constexpr Duration kRemovalPoll = 50ms;
 
+// Another machine keeps a copy that is less damaged. A single gateway has none to wait for.
+std::string MarkerOf(const spool::Index& removed, bool is_single) {
+  return spool::RemovalName(is_single ? spool::DigestOf(spool::Mark::kRead, removed.label.id) : removed.Edition());
+}
+
 std::vector<Json> SpoolsOf(const Node& node) {
   return node.status.ok() ? node.status->value("spools", std::vector<Json>()) : std::vector<Json>();
 }
 
-// The gateway takes the marker away once the log has the removal. Another machine keeps a copy that is less damaged.
+// The gateway takes the marker away once the log has the removal.
 bool IsRemovalSettled(const Pair& pair, spool::Folder& folder, const spool::Index& removed) {
   const std::optional<std::vector<std::string>> names = folder.List();
-  if (!names || std::ranges::count(*names, spool::RemovalName(removed.Edition())) > 0) return false;
+  if (!names || std::ranges::count(*names, MarkerOf(removed, pair.nodes.size() == 1)) > 0) return false;
   const auto has_it = [&](const Node& node) {
     return std::ranges::any_of(SpoolsOf(node),
                                [&](const Json& each) { return each.at("id") == spool::ToString(removed.label.id); });
@@ -86,7 +91,7 @@ absl::StatusOr<std::vector<std::string>> RemoveSpools(const host::Config& config
   for (const spool::Index& each : spools) {
     spool::Folder::Error error =
         spool::RemoveFiles(folder, each.label.id, permit);  // first, because the disk may be full
-    if (!error && is_running && !is_single) error = folder.Append(spool::RemovalName(each.Edition()), {});
+    if (!error && (is_running || is_single)) error = folder.Append(MarkerOf(each, is_single), {});
     if (error) return absl::UnavailableError(*error);
   }
   if (absl::Status settled = is_running ? AwaitRemovals(pair, folder, spools) : absl::OkStatus(); !settled.ok())

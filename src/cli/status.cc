@@ -114,6 +114,12 @@ void PrintSpools(const Node& node) {
     PrintRow("SPOOL", fmt::format("{} has {} messages and {} sends for {}, {}{}", node.name, Text(spool.at("messages")),
                                   Text(spool.at("sends")), Text(spool.at("application")), Text(spool.at("state")),
                                   spool.at("damaged") ? ", DAMAGED" : ""));
+    if (spool.value("late", false))
+      PrintRow("LATE", "spool " + Text(spool.at("id")) + " came after its machine was given up: export and remove it");
+  }
+  for (const Json& machine : node.status.value_or(Json::object()).value("spools_wait_for", Json::array())) {
+    PrintRow("WAITING", fmt::format("no spool is offered until {0} is back; if it is lost: hitless spool give-up {0}",
+                                    Text(machine)));
   }
 }
 

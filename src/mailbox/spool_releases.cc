@@ -114,6 +114,8 @@ bool Releases::Apply(const SpoolReleased& fact) {
 
 bool Releases::Apply(const ReleasesSettled& fact) {
   for (; !pending_.empty() && pending_.front().sequence <= fact.through; pending_.pop_front()) Settle(pending_.front());
+  for (const Seal& seal : fact.seals) seals_.Add(seal);
+  if (!fact.keepers.empty()) keepers_ = fact.keepers;
   return true;
 }
 
@@ -190,6 +192,8 @@ std::optional<ReleasePieceRestated> Releases::NextToRestate(uint64_t after) cons
 
 ReleasesImage Releases::Image() const {
   ReleasesImage image{.last = last_, .pending = pending_, .readers = readers_};
+  image.seals = seals_.all();
+  image.keepers = keepers_;
   size_t bytes = 0;
   for (const auto& [serial, piece] : pieces_) {
     image.pieces.serials.push_back(serial);
@@ -212,6 +216,8 @@ void Releases::Restate(ReleasesImage image) {
   for (auto& [application, lineages] : image.whole) {
     for (ReleasedNames& names : lineages) Add({.application = application, .names = Shared(std::move(names))});
   }
+  for (const Seal& seal : image.seals) seals_.Add(seal);
+  keepers_ = std::move(image.keepers);
   last_ = image.last;
   pending_ = std::move(image.pending);
   readers_ = std::move(image.readers);

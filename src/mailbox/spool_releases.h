@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "mailbox/spool_contents.h"
+#include "mailbox/seal.h"
 #include "mailbox/table_entry.h"
 
 // What applications have released of the spools of ended lineages. It is part of the present lineage's durable state.
@@ -88,7 +88,11 @@ struct SpoolReleased {
 struct ReleasesSettled {
   static constexpr uint8_t kType = 111;
   uint64_t through = 0;
-  static void Fields(auto& self, auto&& visit) { visit(self.through); }
+  // A spool must be sealed even before the format level has risen, so a seal has no fact of its own. Version 2.0.1
+  // passes over it, and the lineage is then sealed anew if need be.
+  std::vector<Seal> seals;
+  std::vector<MachineId> keepers;  // if they change: see Releases::keepers
+  static void Fields(auto& self, auto&& visit) { visit(self.through, Appended(self.seals), Appended(self.keepers)); }
 };
 
 // Precedes a SpoolReleased that has too many names for one fact. It counts only once that release is settled.
@@ -100,7 +104,7 @@ struct ReleasePartStored {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.release, self.names); }
 };
 
-// The primary decides this: see spool/forgetting.h.
+// The lineage's seal has become conclusive, and says all that its names did.
 struct ReleasesForgotten {
   static constexpr uint8_t kType = 113;
   std::string application;
@@ -136,7 +140,10 @@ struct ReleasesImage {
   std::vector<OfApplication> whole;
   std::deque<SpoolReleased> pending;
   std::vector<ReleaseId> readers;
-  Pieces pieces;  // The record that has the image appends them.
+  // The record that has the image appends these.
+  Pieces pieces;
+  std::vector<Seal> seals;
+  std::vector<MachineId> keepers;
 
   static void Fields(auto& self, auto&& visit) { visit(self.last, self.whole, self.pending, self.readers); }
 };
@@ -167,6 +174,9 @@ class Releases {
   uint64_t last() const { return last_; }
   uint64_t settled() const { return pending_.empty() ? last_ : pending_.front().sequence - 1; }
   const std::map<uint64_t, Piece>& pieces() const { return pieces_; }  // by serial number
+  const Seals& seals() const { return seals_; }
+  // The only machines that can have the log beyond this point, until it says otherwise. Empty if that is not known.
+  const std::vector<MachineId>& keepers() const { return keepers_; }
   // Only what is settled, the oldest first.
   std::vector<Names> Of(std::string_view application, const std::optional<Lineage>& lineage = std::nullopt) const;
   // Whether that instance's release is in the log. Nothing, if so many others have released since that it may have been
@@ -181,6 +191,8 @@ class Releases {
   uint64_t last_ = 0;
   std::map<uint64_t, Piece> pieces_;
   uint64_t last_serial_ = 0;
+  Seals seals_;
+  std::vector<MachineId> keepers_;
   std::deque<SpoolReleased> pending_;
   std::vector<ReleaseId> readers_;      // each one's last release, the least recent first
   std::map<uint64_t, Piece> restated_;  // by the snapshot that is under way

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/format_level.h"
+#include "base/roll.h"
 #include "pair/config.h"
 #include "pair/fitness.h"
 #include "sctp/types/config.h"
@@ -24,6 +25,8 @@ struct Config {
   bool always_forks = false;
   FormatLevel format = kLatestFormat;  // that this node knows; tests lower it, to stand for an earlier release
   std::string pair_name;               // by which an application tells this pair from another
+  std::array<std::string, 2> node_names = {"a", "b"};  // by Side
+  std::vector<MachineId> other_names;  // under which this machine may have held a side, where there are spares
 };
 
 }  // namespace hitless::node

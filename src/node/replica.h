@@ -18,7 +18,8 @@ struct SnapshotEnded {
   sctp::PeersCounted counters;
   static void Fields(auto& self, auto&& visit) {
     visit(Appended(self.resumptions), Appended(self.orphans), Appended(self.releases), Appended(self.named_counters),
-          Appended(self.counters), Appended(self.releases.pieces));
+          Appended(self.counters), Appended(self.releases.pieces), Appended(self.releases.seals),
+          Appended(self.releases.keepers));
   }
 };
 
@@ -34,7 +35,10 @@ struct FormatRaised {
 struct ReleasesRestated {
   static constexpr uint8_t kType = 130;
   mailbox::ReleasesImage releases;
-  static void Fields(auto& self, auto&& visit) { visit(self.releases, Appended(self.releases.pieces)); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.releases, Appended(self.releases.pieces), Appended(self.releases.seals),
+          Appended(self.releases.keepers));
+  }
 };
 
 // Some that the end of its snapshot has no room for. Only version 2.0.1 writes it.

@@ -1,5 +1,7 @@
 #include "node/spooler.h"
 
+#include <fmt/format.h>
+
 #include "node/wal.h"
 
 namespace hitless::node {
@@ -49,15 +51,15 @@ void Spooler::OnReport(const spool::Report& report) {
   coordinator_.OnReport(report);
   has_report_ = true;
   for (const spool::Status& spool : report.spools) context_.membership.NoteCopy(spool.lineage, spool.epoch);
-  last_report_ = {.spools = report.spools,
-                  .incomplete = report.incomplete,
+  last_report_ = {.incomplete = report.incomplete,
                   .has_files = report.has_files,
+                  .withheld = report.withheld,
                   .seen = report.seen,
                   .copied = report.copied,
                   .digest = report.digest,
                   .in_memory = report.in_memory,
-                  .gathered = report.gathered,
                   .fetched_in_memory = report.fetched_in_memory};
+  std::ranges::copy_if(report.spools, std::back_inserter(last_report_.spools), std::not_fn(&spool::Status::is_empty));
   for (const auto& [number, permit] : report.safe) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
     Wal::Remove(context_, safe.first_segment, safe.end_segment, permit);
@@ -81,16 +83,17 @@ bool Spooler::has_only_copy() const {
 // The mate's heartbeats say what it has now. What it once fetched may have gone with its disk.
 bool Spooler::has_single_copy() const {
   const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
-  // The digest also covers leftovers, which no application waits for.
+  // The digest also covers empty spools, which no application waits for.
   const bool has_none = last_report_.digest == 0 || last_report_.spools.empty();
   const bool mate_has_all = has_none || (mates.digest == last_report_.digest && !mates.in_memory);
   return !mate_has_all || has_only_copy() || !is_all_listed();
 }
 
 pair::SpoolsHeld Spooler::held() const {
+  const bool withholds_ended = last_report_.withheld && last_report_.withheld != context_.membership.lineage_held();
   return {.digest = last_report_.digest,
           .in_memory = last_report_.in_memory,
-          .more_to_come = !is_all_listed(),
+          .more_to_come = !is_all_listed() || withholds_ended,
           .unspooled = context_.membership.lineage_held()};
 }
 
@@ -111,22 +114,29 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
   InspectIfDue();
   const Replica& replica = circumstances.replica;
   spool::Coordinator::Situation situation{.view = ViewOf(circumstances), .epoch = replica.epoch};
-  situation.is_concerned = last_report_.has_files || situation.view.calls;
   if (replica.whole && situation.view.living == replica.lineage) situation.store = &replica.mailboxes;
-  if (situation.view.standing == spool::Standing::kPrimary) {
-    if (circumstances.log && circumstances.log->takes_new_facts()) situation.log = circumstances.log;
-    situation.more_to_come = !is_all_listed() || MateHasMoreToGive(replica.lineage);
-    // Until the mate has fetched a damaged spool, it may not have told us of an empty copy.
-    situation.more_to_come |= DiffersFromMate() && std::ranges::any_of(last_report_.spools, &spool::Status::damaged);
-    situation.view.custody = CustodyOf(circumstances, situation.more_to_come);
+  const bool is_primary = situation.view.standing == spool::Standing::kPrimary;
+  if (is_primary) {
+    situation.log = circumstances.log;
+    situation.keepers = Keepers();
+    StrikeReleasedFromRoll(replica.mailboxes.releases().seals());
+  }
+  awaits_release_ = is_primary && (RollHasEndedLineage() || replica.mailboxes.releases().seals().has_unreleased());
+  situation.is_concerned = last_report_.has_files || situation.view.calls || awaits_release_;
+  if (situation.is_concerned && is_primary) situation.view.custody = CustodyOf(replica.lineage);
+  if (situation.is_concerned && !context_.membership.has_remains()) {
+    situation.view.hands_in_as = context_.config.other_names;
+    situation.view.hands_in_as.push_back(MachineId::Of(context_.config.pair.side, context_.config.pair.machine));
   }
   if (situation.store != nullptr && HasSpoolThatNobodyCanRead())
     situation.view.possible_owners = context_.config.sctp.Applications();
   coordinator_.Step(context_.watch.now(), situation);
+  LogWait();
 }
 
 void Spooler::InspectIfDue() {
-  const bool has_work = last_report_.incomplete || last_report_.has_files || DiffersFromMate();
+  const bool has_work = last_report_.incomplete || last_report_.has_files || DiffersFromMate() || awaits_release_ ||
+                        MayBeAwaitedUnderOtherName();
   const bool due = has_report_ ? has_work && context_.watch.awake() >= inspected_at_ + kInspectEvery
                                : inspected_at_ == kLongAgoAwake;
   if (!due) return;
@@ -150,29 +160,108 @@ spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
   }
   if (role == pair::Role::kPrimary && context_.verdict.is_protected())
     view.whole_copies = {circumstances.replica.epoch, store.first_since_wal().value};
-  view.lacks_mate = role == pair::Role::kPrimary && !context_.config.pair.single && !context_.mate.alive();
   // A node without a mate may have been displaced, and some other machine be primary.
-  const bool may_have_primary = context_.mate.alive() ? context_.MateIsCurrent() : context_.config.pair.has_spares();
+  const bool may_have_primary = context_.mate.alive() || context_.config.pair.has_spares();
   const bool has_business =
-      DiffersFromMate() || last_report_.in_memory ||
+      DiffersFromMate() || last_report_.in_memory || MayBeAwaitedUnderOtherName() ||
       (context_.mate.alive() ? context_.mate.node_status().spools.in_memory : last_report_.digest != 0);
   view.calls = role != pair::Role::kPrimary && may_have_primary && has_business;
   return view;
 }
 
-spool::Custody Spooler::CustodyOf(const Circumstances& circumstances, bool more_to_come) const {
-  const pair::Config& pair = context_.config.pair;
-  const bool is_whole = pair.single || (context_.mate.alive() && context_.verdict.in_sync());
-  spool::Custody custody{
-      .are_all_present = is_whole && !more_to_come && !DiffersFromMate(),
-      .has_fixed_holders = !pair.has_spares(),
-      .memory = spool::MemoryForReleases(circumstances.receive_memory, context_.config.sctp.send_memory),
-      .share_of_disk = std::min(context_.disk_size(), context_.mates_disk_size) /
-                       std::max<size_t>(circumstances.replica.mailboxes.mailboxes().size(), 1)};
-  const std::optional<pair::Record>& record = context_.arbiter.record();
-  if (record && record->same_holders.since != Epoch{})
-    custody.same_holders_since = {record->lineage.cluster_id, record->same_holders.since};
+spool::Custody Spooler::CustodyOf(const Lineage& living) const {
+  spool::Custody custody{.roll = context_.arbiter.record()->roll.known,
+                         .applications = context_.config.sctp.Applications()};
+  if (context_.config.pair.single) return custody;
+  custody.mate = HolderOf(Other(context_.config.pair.side));
+  custody.hears_mate = HearsHolder();
+  const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
+  if (custody.hears_mate && !mates.more_to_come && mates.unspooled.value_or(living) == living)
+    custody.mates_digest = mates.digest;
   return custody;
+}
+
+// The mate counts from its first heartbeat, so that this machine's disk says so well before the mate is admitted.
+std::vector<MachineId> Spooler::Keepers() const {
+  const Side side = context_.config.pair.side;
+  std::vector<MachineId> keepers = {MachineId::Of(side, context_.config.pair.machine)};
+  if (context_.mate.alive() || context_.membership.primary()->gating_mate()) keepers.push_back(HolderOf(Other(side)));
+  return keepers;
+}
+
+void Spooler::StrikeReleasedFromRoll(const mailbox::Seals& seals) {
+  std::vector<Lineage> released;
+  for (const Roll::Entry& entry : context_.arbiter.record()->roll.known.entries()) {
+    const mailbox::Seal* const seal =
+        entry.lineage == context_.membership.term().lineage ? nullptr : seals.Find(entry.lineage);
+    if (seal != nullptr && seal->is_released) released.push_back(entry.lineage);
+  }
+  if (released == struck_) return;
+  context_.arbiter.SetReleased(struck_ = std::move(released));
+  if (!struck_.empty()) context_.membership.primary()->RequestRenewal();
+}
+
+bool Spooler::RollHasEndedLineage() const {
+  const pair::Record& record = *context_.arbiter.record();
+  return record.roll.known.entries().size() > struck_.size() + (record.roll.known.Find(record.lineage) != nullptr);
+}
+
+// Its heartbeats give only the name under which it holds its side now.
+bool Spooler::MayBeAwaitedUnderOtherName() const {
+  return context_.arbiter.reading().MayAwait(context_.config.other_names);
+}
+
+bool Spooler::HearsHolder() const {
+  const Side side = Other(context_.config.pair.side);
+  return context_.mate.alive() && context_.mate.node_status().machine == context_.arbiter.record()->holders.of(side);
+}
+
+MachineId Spooler::HolderOf(Side side) const {
+  return MachineId::Of(side, context_.arbiter.record()->holders.of(side));
+}
+
+std::string Spooler::NameOf(const MachineId& machine) const {
+  return machine.name.empty() ? context_.config.node_names[Index(machine.side)] : machine.name;
+}
+
+std::set<MachineId> Spooler::Absent() const {
+  if (context_.membership.role() != pair::Role::kPrimary || coordinator_.awaited().empty()) return {};
+  std::set<MachineId> machines = coordinator_.awaited();
+  machines.erase(HolderOf(context_.config.pair.side));
+  if (HearsHolder() && !context_.mate.node_status().arbiter_lost)
+    machines.erase(HolderOf(Other(context_.config.pair.side)));
+  return machines;
+}
+
+std::vector<std::string> Spooler::Awaited() const {
+  std::vector<std::string> names;
+  for (const MachineId& machine : Absent()) names.push_back(NameOf(machine));
+  return names;
+}
+
+std::optional<std::string> Spooler::GiveUp(const std::string& name) {
+  if (context_.membership.role() != pair::Role::kPrimary) return "this node is not the primary";
+  const std::set<MachineId> absent = Absent();
+  const auto machine = std::ranges::find(absent, name, std::bind_front(&Spooler::NameOf, this));
+  if (machine == absent.end()) return fmt::format("no spool waits for a machine named '{}'", name);
+  if (HearsHolder() && *machine == HolderOf(Other(context_.config.pair.side)))
+    return "that machine is running, and hands in its copy once it reaches the arbiter";
+  context_.environment.Write(Severity::kWarning, "machine_given_up",
+                             fmt::format("An operator has given up machine {}, so no spool waits for it.", name));
+  coordinator_.Pass(spool::GiveUp{*machine});
+  return std::nullopt;
+}
+
+void Spooler::LogWait() {
+  const std::set<MachineId> before = std::exchange(wait_logged_, Absent());
+  for (const MachineId& machine : wait_logged_) {
+    if (before.contains(machine)) continue;
+    context_.environment.Write(
+        Severity::kWarning, "spool_waits",
+        fmt::format("No spool is offered without machine {0}, which may have a later copy. Start "
+                    "it, or if it is lost, run `hitless spool give-up {0}`.",
+                    NameOf(machine)));
+  }
 }
 
 // The digests leave such a spool out, so they differ while the mate has a better copy.
@@ -187,24 +276,18 @@ bool Spooler::DiffersFromMate() const {
   return context_.mate.alive() && context_.mate.node_status().spools.digest != last_report_.digest;
 }
 
-bool Spooler::MateHasMoreToGive(const Lineage& living) const {
-  if (!context_.mate.alive()) return false;
-  const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
-  const bool is_gathered = mates.digest == 0 || mates.digest == last_report_.digest ||
-                           std::ranges::count(last_report_.gathered, mates.digest) > 0;
-  return !is_gathered || mates.more_to_come || mates.unspooled.value_or(living) != living;
-}
-
 mailbox::SpoolListing Spooler::List(const std::string& application) const {
   const pair::Role role = context_.membership.role();
   const auto waits = [&](const spool::Status& spool) {
     const bool has_ended =
         role == pair::Role::kJoining ? !spool.provisional : spool.lineage != context_.membership.term().lineage;
-    return spool.application == application && has_ended;
+    return spool.application == application && has_ended && !spool.is_late;
   };
   return {.offer = coordinator_.Offer(application),
           .waits = std::ranges::any_of(last_report_.spools, waits),
-          .has_other_voice = role == pair::Role::kPrimary && context_.mate.alive()};
+          .has_other_voice = role == pair::Role::kPrimary && context_.mate.alive(),
+          .kept = coordinator_.Kept(application),
+          .awaits = Awaited()};
 }
 
 size_t Spooler::bytes_in_memory() const {

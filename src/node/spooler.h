@@ -42,6 +42,8 @@ class Spooler {
     coordinator_.Ask(connection, application, request);
   }
   void OnCall(spool::Call call) { coordinator_.Pass(std::move(call)); }
+  // The operator's word that no spool is to wait for the machine of that name. Returns the reason if it is refused.
+  std::optional<std::string> GiveUp(const std::string& name);
   // Before the primary's own.
   void EndTurn(const Circumstances& circumstances);
   bool wants_turn() const { return coordinator_.wants_turn(); }
@@ -49,6 +51,8 @@ class Spooler {
   mailbox::SpoolListing List(const std::string& application) const;
   pair::SpoolsHeld held() const;
   const std::vector<spool::Status>& Describe() const { return last_report_.spools; }
+  // The names of the machines without which some spool cannot be offered, but for a mate that is handing its own in.
+  std::vector<std::string> Awaited() const;
   size_t bytes_in_memory() const;
   // Each of the node's copies is on its own disk, or on the pair's other one.
   bool all_safe() const;
@@ -70,11 +74,19 @@ class Spooler {
   void InspectIfDue();
   bool IsCopied(spool::Consignment number) const { return std::ranges::count(last_report_.copied, number) > 0; }
   bool is_all_listed() const { return has_report_ && !last_report_.incomplete && last_report_.seen == last_; }
-  bool MateHasMoreToGive(const Lineage& living) const;
   bool DiffersFromMate() const;
   bool HasSpoolThatNobodyCanRead() const;
   spool::View ViewOf(const Circumstances& circumstances) const;
-  spool::Custody CustodyOf(const Circumstances& circumstances, bool more_to_come) const;
+  spool::Custody CustodyOf(const Lineage& living) const;
+  std::vector<MachineId> Keepers() const;
+  void StrikeReleasedFromRoll(const mailbox::Seals& seals);
+  bool MayBeAwaitedUnderOtherName() const;
+  bool RollHasEndedLineage() const;
+  bool HearsHolder() const;  // of the other side
+  std::set<MachineId> Absent() const;
+  void LogWait();
+  MachineId HolderOf(Side side) const;
+  std::string NameOf(const MachineId& machine) const;
 
   Context& context_;
   spool::Coordinator coordinator_;
@@ -84,6 +96,9 @@ class Spooler {
   spool::Report last_report_;                           // without its answers and calls
   std::map<mailbox::SpoolId, uint64_t> largest_sizes_;  // while any is unsafe
   uint64_t bytes_written_ = 0;
+  bool awaits_release_ = false;  // This primary knows of an ended lineage that is not released.
+  std::set<MachineId> wait_logged_;
+  std::vector<Lineage> struck_;  // from the roll, with the next swap
   AwakeTime inspected_at_ = kLongAgoAwake;
 };
 

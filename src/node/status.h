@@ -59,6 +59,7 @@ struct Status {
   std::vector<mailbox::ApplicationStatus> applications;
   std::vector<Offender> offenders;
   std::vector<spool::Status> spools;
+  std::vector<std::string> spools_wait_for;  // those machines
   bool spool_only_in_memory = false;  // from the moment that its lineage ends, so perhaps before it is in that list
 };
 

@@ -52,6 +52,9 @@ class Arbiter {
   // reads.
   void DemandWrites() { demands_writes_ = true; }
 
+  // The spools of these lineages have been released, so the next swap takes them off the roll.
+  void SetReleased(std::vector<Lineage> lineages) { released_ = std::move(lineages); }
+
   std::optional<ArbiterRequest> PollRequest();
   const std::optional<ArbiterRequest>& proposal() const { return proposal_; }  // a swap that has yet to be polled
   void OnReply(const ArbiterReply& reply);
@@ -119,6 +122,7 @@ class Arbiter {
 
   bool may_propose() const;
   void Propose(const Reading& expected, Record replacement);
+  void Trust(Reading reading);
   Pending Begin();
   Instant NextReadAt() const;
   void Expire(std::optional<Pending>& pending);
@@ -142,6 +146,7 @@ class Arbiter {
   Random& random_;
 
   Reading trusted_;
+  std::vector<Lineage> released_;
   bool unconfirmed_ = false;
   std::optional<Reading> after_reset_;
   AwakeTime stray_changed_at_ = kLongAgoAwake;

@@ -39,8 +39,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
             .wal = {wal_.next_id(), record().wal.is_waived() ? WalMark::kWaived : 0},
             .reason = Reason::kSwitchover,
             .former = record().former,
-            .holders = record().holders,
-            .same_holders = record().same_holders};
+            .holders = record().holders};
   }
   // A WAL is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !gating_.admitted() && !wal_.always();

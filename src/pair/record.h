@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/names.h"
+#include "base/roll.h"
 #include "pair/holders.h"
 #include "pair/wal_mark.h"
 
@@ -55,12 +55,11 @@ struct EpochEnds {
   friend bool operator==(const EpochEnds&, const EpochEnds&) { return true; }
 };
 
-// No side has changed hands since a lineage began with this epoch. So no displaced machine holds that lineage, or any
-// later one. Zero promises nothing. It travels like EpochEnds, and may be lost like them.
-struct SameHolders {
-  Epoch since;
+// It travels like EpochEnds, and may be lost like them. See roll_keeping.h.
+struct RollOfRecord {
+  Roll known;
 
-  friend bool operator==(const SameHolders&, const SameHolders&) { return true; }
+  friend bool operator==(const RollOfRecord&, const RollOfRecord&) { return true; }
 };
 
 // How many epochs never were: see lineage_names.h. It travels like EpochEnds, and may be lost like them.
@@ -86,7 +85,7 @@ struct Record {
   // A node that is joining has written the record again, to find out whether its primary lives: see Knock.
   bool knocked = false;
   EpochEnds epoch_ends;
-  SameHolders same_holders;
+  RollOfRecord roll;
   SkippedEpochs skipped;
 
   // Whether no epoch has come between that one and this lineage.
@@ -99,10 +98,7 @@ struct Record {
   // last restoration, and the count.
   uint64_t restorations() const { return is_restored() ? former->wal.position : 0; }
   bool is_restored() const { return former && former->lineage == lineage; }
-  void CountRestoration() {
-    former = {lineage, {sequence, restorations() + 1}};
-    same_holders = {};
-  }
+  void CountRestoration() { former = {lineage, {sequence, restorations() + 1}}; }
   // Its *home*: every restoration gives it another, even in the same store.
   uint64_t home() const { return arbiter + (is_restored() ? former->wal.id : 0); }
 
@@ -128,6 +124,12 @@ struct Reading {
   uint64_t revision = 0;  // grows with every swap; zero while there is no record
   std::optional<Record> record;
 
+  // Whether a spool may be waiting for the machine that has those names.
+  bool MayAwait(std::span<const MachineId> names) const {
+    return record && std::ranges::any_of(names, [&](const MachineId& name) {
+             return record->roll.known.MayAwait(name, record->lineage);
+           });
+  }
   friend bool operator==(const Reading&, const Reading&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.arbiter, self.revision, self.record); }
 };

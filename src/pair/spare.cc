@@ -89,7 +89,6 @@ void Spare::MakeClaim(size_t pair, Side side) {
   claimed.knocked = false;
   claimed.holders.names[Index(side)] = *watched.candidate.names[Index(side)];
   claimed.holders.vacant = false;
-  claimed.same_holders = {};
   claim_ = {pair, {.expected = watched.reading, .replacement = claimed}};
   watched.ask_at = kLongAgo;
   watched.awaited = 0;

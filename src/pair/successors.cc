@@ -45,7 +45,6 @@ void Successors::NameLineage(Record& next, bool follows_end) {
   }
   if (!begins_cluster && (follows_end || next.reason != Reason::kEnded))
     GiveUnusedName(next, latest, clock_origin_ + context_.watch.now().time_since_epoch(), mates != Epoch{});
-  if (next.same_holders.since == Epoch{}) next.same_holders.since = next.lineage.first_epoch;
   // A single gateway's epoch is only its WAL's word, so it may be one that an earlier lineage began with.
   if (context_.config.single) next.lineage.cluster_id = static_cast<uint32_t>(context_.random.Next());
 }

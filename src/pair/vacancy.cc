@@ -55,7 +55,6 @@ void Vacancy::Amend(Record& desired) const {
   if (drops_holder() && !desired.standby) {
     desired.holders.names[Index(side())].clear();
     desired.holders.vacant = false;
-    desired.same_holders = {};
   }
 }
 

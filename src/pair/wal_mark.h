@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/names.h"
+#include "base/log_stamp.h"
 
 namespace hitless::pair {
 
@@ -22,14 +22,6 @@ struct WalMark {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.position); }
 };
 
-// A place in a lineage's log, the same on both machines. Of two logs the one with the higher stamp has all that was
-// revealed of the other. A longer log of an earlier epoch does not: its tail may have died with its primary.
-struct LogStamp {
-  Epoch epoch;
-  uint64_t index = 0;
-
-  friend auto operator<=>(const LogStamp&, const LogStamp&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.index); }
-};
+using hitless::LogStamp;
 
 }  // namespace hitless::pair

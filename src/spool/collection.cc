@@ -37,6 +37,7 @@ Status StatusOf(const Index& index, State state) {
           .exact = !index.is_damaged() && index.head->summary.exact,
           .provisional = index.label.provisional,
           .damaged = index.shows_loss(),
+          .is_empty = index.is_empty(),
           .unreleased = index.Unreleased(),
           .file_size = index.file_size,
           .wal_synced = index.label.wal_synced};
@@ -47,11 +48,8 @@ size_t SizeOf(const mailbox::SpoolBlock& block) { return EncodedSize(block); }
 void Collection::Add(const Keep& keep) {
   SpoolId id = keep.first_id;
   for (const Copy& copy : keep.copies) {
-    EmptyCopy empty{copy.lineage, copy.epoch, copy.branch(), copy.index()};
     for (const std::string& application : Extract::ApplicationsOf(copy)) {
       const auto extract = std::make_shared<const Extract>(copy, application);
-      if (extract->empty()) continue;
-      empty.but_for.push_back(application);
       Spool& spool = spools_[id] = {.serial = ++last_serial_};
       spool.index.label = {.id = id,
                            .application = application,
@@ -71,7 +69,6 @@ void Collection::Add(const Keep& keep) {
       }
       id = id.next();
     }
-    if (!copy.is_partial) empty_copies_.Add(std::move(empty));
   }
   NoteIfSafe(keep.number);
 }
@@ -114,9 +111,10 @@ void Collection::Inspect() {
   for (const std::string& name : *names) {
     if (const std::optional<SpoolDigest> edition = EditionOfRemoval(name)) removals_.insert(*edition);
   }
-  std::erase_if(spools_, [&](const auto& entry) {
+  losses_ += std::erase_if(spools_, [&](const auto& entry) {
     if (entry.second.draft || std::ranges::count(*names, FileName(entry.first)) > 0) return false;
-    log_.Write(Severity::kWarning, "spool_removed", Describe(entry.second.index) + " was removed unread.");
+    if (!entry.second.index.is_empty())
+      log_.Write(Severity::kWarning, "spool_removed", Describe(entry.second.index) + " was removed unread.");
     return true;
   });
 }
@@ -242,11 +240,11 @@ Folder::Error Collection::PutInPlace(const Index& index) {
   // The copy that a damaged one replaces may have parts which the disk gives up later.
   const bool replaces = index.is_damaged() && !folder_.Read(name, 0, 1).value_or(Bytes(1)).empty();
   if (Folder::Error error = replaces ? SetAside(folder_, index.label.id) : Folder::Error()) return error;
-  if (index.cursor.before != Place{} || !index.cursor.companions.empty() || index.is_leftover()) {
+  if (index.cursor.before != Place{} || !index.cursor.companions.empty()) {
     if (Folder::Error error = WriteCursor(folder_, index)) return error;
   }
   if (Folder::Error error = folder_.Rename(PartialName(name), name)) return error;
-  if (!index.is_leftover())
+  if (!index.is_empty())
     log_.Write(Severity::kWarning, "spooled", Describe(index) + " is on the disk, and waits to be read.");
   return {};
 }
@@ -299,6 +297,7 @@ std::variant<mailbox::SpoolBlock, Collection::Absence> Collection::Read(Spool& s
     return Absence::kForNow;
   }
   spool.index.blocks.erase(number);
+  ++losses_;
   NoteDamage(spool);
   return Absence::kDamage;
 }

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/event_log.h"
-#include "spool/empty_copies.h"
 #include "spool/orders.h"
 
 namespace hitless::spool {
@@ -86,10 +85,10 @@ class Collection {
   std::map<SpoolId, Spool>& spools() { return spools_; }
   const std::map<SpoolId, Spool>& spools() const { return spools_; }
   Spool* Find(SpoolId id);
-  EmptyCopies& empty_copies() { return empty_copies_; }
-  const EmptyCopies& empty_copies() const { return empty_copies_; }
   // The editions that the operator has removed here, until the pair has heard of that.
   const std::set<SpoolDigest>& removals() const { return removals_; }
+  // Counts the files and the blocks that have turned out to be missing.
+  uint64_t losses() const { return losses_; }
   bool is_loaded() const { return loaded_; }
   bool has_files() const { return !spools_.empty() || !unremoved_.empty() || !removals_.empty(); }
   std::vector<SafeConsignment> TakeSafe() { return std::exchange(safe_, {}); }
@@ -110,9 +109,9 @@ class Collection {
   bool loaded_ = false;
   uint64_t inspections_ = 0;
   uint64_t last_serial_ = 0;
+  uint64_t losses_ = 0;
   std::map<SpoolId, uint64_t> failing_since_;  // the inspection since which some read of a spool keeps failing
   std::map<SpoolId, Spool> spools_;
-  EmptyCopies empty_copies_;
   // The disk has failed to remove these, or to set aside those that have no permit.
   std::map<SpoolId, std::optional<Permit>> unremoved_;
   std::set<SpoolDigest> removals_;

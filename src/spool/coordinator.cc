@@ -1,7 +1,5 @@
 #include "spool/coordinator.h"
 
-#include <fmt/core.h>
-
 namespace hitless::spool {
 namespace {
 
@@ -31,14 +29,16 @@ void Coordinator::TellView() {
   if (std::exchange(view_told_, view_) != view_) outlets_.shelf(view_);
 }
 
+// A report has proposals only if the shelf has just reviewed its spools.
 void Coordinator::OnReport(const Report& report) {
-  offers_ = report.offers;
-  awaiting_mate_ = report.awaiting_mate;
-  if (!report.proposals.empty() || report.releases_seen != releases_seen_) proposals_ = report.proposals;
+  const Decisions& decisions = report.decisions;
+  decisions_.offers = decisions.offers;
+  decisions_.awaited = decisions.awaited;
+  if (!decisions.releases.empty() || report.releases_seen != releases_seen_) decisions_.releases = decisions.releases;
+  if (!decisions.seals.empty()) decisions_.seals = decisions.seals;
   releases_seen_ = report.releases_seen;
-  if (std::exchange(lineages_, report.lineages) != lineages_) nothing_to_forget_.reset();
-  is_fetching_ = report.is_fetching;
-  if (std::exchange(pieces_fetched_, report.pieces_fetched) != pieces_fetched_) held_up_since_ = kNever;
+  may_forget_ = std::exchange(lineages_, report.lineages) != lineages_ || may_forget_;
+  unsealed_ = report.kept;
 }
 
 void Coordinator::Step(Instant now, const Situation& situation) {
@@ -46,7 +46,7 @@ void Coordinator::Step(Instant now, const Situation& situation) {
   const auto term = is_primary ? std::optional(std::pair(*situation.view.living, situation.epoch)) : std::nullopt;
   if (std::exchange(term_, term) != term) BeginTerm();
   if (situation.log != nullptr) Settle(situation);
-  DecideOffers(now, situation);
+  may_settle_ = situation.log != nullptr;
   std::erase_if(asked_, [&](Asked& asked) {
     if (!is_primary) Refuse(asked);
     return !is_primary ||
@@ -56,16 +56,15 @@ void Coordinator::Step(Instant now, const Situation& situation) {
     Settle(situation);
     Forget(situation);
   }
+  if (situation.store != nullptr) FollowSeals(situation);
   TellShelf(now, situation);
 }
 
 // The marks were those of another gate.
 void Coordinator::BeginTerm() {
   settlement_.reset();
-  nothing_to_forget_.reset();
-  proposals_.clear();
-  offers_.clear();
-  held_up_since_ = kNever;
+  may_forget_ = true;
+  decisions_ = {};
   for (Asked& asked : asked_) asked = {asked.connection, std::move(asked.application), std::move(asked.request)};
 }
 
@@ -74,36 +73,43 @@ void Coordinator::Settle(const Situation& situation) {
   const mailbox::Releases& releases = situation.store->releases();
   if (settlement_ && settlement_->mark <= gate_.passed()) {
     situation.log->Record(mailbox::ReleasesSettled{std::exchange(settlement_, std::nullopt)->through});
-    nothing_to_forget_.reset();
+    may_forget_ = true;
   }
   if (releases_seen_ == releases.last()) {
-    for (Report::Proposal& proposal : std::exchange(proposals_, {})) {
+    for (Decisions::Release& proposal : std::exchange(decisions_.releases, {})) {
       is_shelf_waiting_ = true;
       if (proposal.names.IsWellFormed())
         Record(situation, {.application = std::move(proposal.application), .names = std::move(proposal.names)});
     }
   }
+  mailbox::ReleasesSettled news{.through = releases.settled(), .seals = std::exchange(decisions_.seals, {})};
+  std::erase_if(news.seals, [&](const mailbox::Seal& seal) { return !releases.seals().IsNew(seal); });
+  if (situation.keepers != releases.keepers() && situation.log->format() >= FormatLevel::k3_0)
+    news.keepers = situation.keepers;
+  if (!news.seals.empty() || !news.keepers.empty()) situation.log->Record(news);
   if (!settlement_ && releases.settled() < releases.last()) settlement_ = {gate_.Mark(), releases.last()};
 }
 
-// One lineage in a turn.
+// One lineage in a turn. A successor of version 2.0.1 knows no seals, and would need the names.
 void Coordinator::Forget(const Situation& situation) {
-  if (nothing_to_forget_ == situation.view.custody) return;
+  if (!may_forget_ || situation.log->format() < FormatLevel::k3_0) return;
   const mailbox::Releases& releases = situation.store->releases();
-  const auto chosen = NextToForget(releases, situation.view.custody, lineages_, *situation.view.living);
-  nothing_to_forget_ = chosen ? std::nullopt : std::optional(situation.view.custody);
-  if (!chosen || (!chosen->kept.empty() && releases.settled() < releases.last())) return;
-  situation.log->Record(chosen->fact);
-  // Every successor has these names, with this batch or without it. So they need not wait for the gate.
-  if (!chosen->kept.empty()) {
-    Record(situation, {.application = chosen->fact.application, .names = chosen->kept});
-    situation.log->Record(mailbox::ReleasesSettled{releases.last()});
+  for (const auto& [serial, piece] : releases.pieces()) {
+    const Lineage& lineage = piece.names->lineage;
+    const mailbox::Seal* const seal = releases.seals().Find(lineage);
+    if (piece.awaits || seal == nullptr || !seal->is_conclusive()) continue;
+    if (!lineages_.contains({piece.application, lineage.number()}))
+      return situation.log->Record(mailbox::ReleasesForgotten{piece.application, lineage});
   }
-  if (!chosen->may_be_needed) return;
-  log_.Write(Severity::kWarning, "releases_forgotten",
-             fmt::format("There is no room to remember what '{}' has released of lineage {}. If a machine that is "
-                         "away has a copy of that lineage, its spool will repeat it.",
-                         chosen->fact.application, chosen->fact.lineage.number()));
+  may_forget_ = false;
+}
+
+void Coordinator::FollowSeals(const Situation& situation) {
+  const mailbox::Seals& seals = situation.store->releases().seals();
+  if (seals_are_of_ == situation.view.living && seals_.changes() == seals.changes()) return;
+  seals_are_of_ = situation.view.living;
+  seals_ = seals;
+  may_forget_ = true;
 }
 
 void Coordinator::Record(const Situation& situation, mailbox::SpoolReleased fact) {
@@ -114,7 +120,7 @@ void Coordinator::Record(const Situation& situation, mailbox::SpoolReleased fact
 
 // No earlier owner can release anything from now on, so the reading will leave out all that they have.
 bool Coordinator::Advance(Asked& asked, const frame::OpenSpool& open, const Situation& situation) {
-  if (!may_offer_ || !IsReader(situation.store->PositionOf(asked.application), open.instance)) {
+  if (!Offer(asked.application) || !IsReader(situation.store->PositionOf(asked.application), open.instance)) {
     Refuse(asked);
     return true;
   }
@@ -153,7 +159,7 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
     if (records && release.parts_to_come > 0) {
       situation.log->Record(
           mailbox::ReleasePartStored{asked.application, {release.instance, release.number}, release.names});
-      nothing_to_forget_.reset();
+      may_forget_ = true;
     } else if (records) {
       Record(situation, {0, asked.application, release.instance, release.number, release.names});
     }
@@ -198,11 +204,12 @@ void Coordinator::TellShelf(Instant now, const Situation& situation) {
   TellView();
   if (situation.store != nullptr) {
     const mailbox::Releases& releases = situation.store->releases();
-    const std::tuple version(view_.living, releases.settled(), releases.pieces().size());
-    const bool is_urgent =
-        view_.living != std::get<0>(releases_told_) || (is_shelf_waiting_ && releases.settled() == releases.last());
+    const std::tuple version(view_.living, releases.settled(), releases.pieces().size(), releases.seals().changes());
+    const bool is_urgent = view_.living != std::get<0>(releases_told_) ||
+                           releases.seals().changes() != std::get<3>(releases_told_) ||
+                           (is_shelf_waiting_ && releases.settled() == releases.last());
     if (version != releases_told_ && (is_urgent || now >= releases_told_at_ + kBetweenReleasesTold)) {
-      outlets_.shelf(Released{std::make_shared<const mailbox::Releases>(releases)});
+      outlets_.shelf(Released{*view_.living, std::make_shared<const mailbox::Releases>(releases)});
       releases_told_ = version;
       releases_told_at_ = now;
       is_shelf_waiting_ = is_shelf_waiting_ && releases.settled() < releases.last();
@@ -211,20 +218,25 @@ void Coordinator::TellShelf(Instant now, const Situation& situation) {
   for (Order& order : std::exchange(orders_, {})) outlets_.shelf(std::move(order));
 }
 
-// The wait begins anew with each piece that arrives.
-void Coordinator::DecideOffers(Instant now, const Situation& situation) {
-  const bool is_held_up = !offers_.empty() && (situation.more_to_come || is_fetching_);
-  held_up_since_ = is_held_up ? std::min(held_up_since_, now) : kNever;
-  awaits_mate_since_ = awaiting_mate_.empty() ? kNever : std::min(awaits_mate_since_, now);
-  has_given_up_on_mate_ = !awaiting_mate_.empty() && now >= awaits_mate_since_ + kWaitForAbsentMate;
-  may_settle_ = situation.log != nullptr;
-  may_offer_ = may_settle_ && !offers_.empty() && (!is_held_up || now >= held_up_since_ + kWaitForOtherCopies);
+std::optional<Lineage> Coordinator::Offer(const std::string& application) const {
+  const auto offer = decisions_.offers.find(application);
+  return may_settle_ && offer != decisions_.offers.end() ? std::optional(offer->second) : std::nullopt;
 }
 
-std::optional<Lineage> Coordinator::Offer(const std::string& application) const {
-  if (!has_given_up_on_mate_ && awaiting_mate_.contains(application)) return std::nullopt;
-  const auto offer = offers_.find(application);
-  return may_offer_ && offer != offers_.end() ? std::optional(offer->second) : std::nullopt;
+// Those that are sealed are the latest few, since a library has messages only of the lineage that it last served.
+std::vector<mailbox::KeptLineage> Coordinator::Kept(const std::string& application) const {
+  constexpr size_t kMostSealed = 16;
+  std::vector<mailbox::KeptLineage> kept;
+  for (const mailbox::Seal& seal : seals_.all()) {
+    if (const mailbox::Seal::Share* const share = seal.Find(application))
+      kept.push_back({seal.lineage, share->offered});
+  }
+  std::ranges::sort(kept, std::greater(), [](const mailbox::KeptLineage& each) { return RankOf(each.lineage); });
+  kept.resize(std::min(kept.size(), kMostSealed));
+  for (const auto& [owner, lineage] : unsealed_) {
+    if (owner == application) kept.push_back(lineage);
+  }
+  return kept;
 }
 
 }  // namespace hitless::spool

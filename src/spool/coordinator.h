@@ -5,12 +5,12 @@
 
 #include "base/event_log.h"
 #include "mailbox/service.h"
-#include "spool/forgetting.h"
+#include "spool/orders.h"
 
 namespace hitless::spool {
 
 // Stands between a node's log and its shelf, on the node's own thread. It tells the shelf what the log says, and on a
-// primary it decides when spools are offered, who reads them, and what becomes of a release.
+// primary it records what the shelf decides, and says who reads the spools, and what becomes of a release.
 //
 // A release takes two facts, and its answer waits for both:
 //
@@ -20,12 +20,6 @@ namespace hitless::spool {
 // it. Once the second has, every copy of the state passes it on.
 class Coordinator {
  public:
-  // A machine that cannot reach the arbiter never spools its copy. One that comes after this long is flagged as late.
-  static constexpr Duration kWaitForOtherCopies = 30s;
-  // A copy that lacks its streams' oldest messages waits so long for the other machine to boot. Then it is offered as
-  // damaged.
-  static constexpr Duration kWaitForAbsentMate = 10min;
-
   struct Outlets {
     std::function<void(Order)> shelf;
     std::function<void(ConnectionId, ByteView)> application;  // takes one answer for each request
@@ -37,9 +31,8 @@ class Coordinator {
     const mailbox::Store* store = nullptr;  // its copy of the living lineage, if it has a whole one
     // Of a primary none of whose followers is too old for the facts of releases.
     mailbox::Recorder* log = nullptr;
-    // A machine within reach has a copy that the shelf has not got yet. It may have earlier messages, or releases.
-    bool more_to_come = false;
-    bool is_concerned = false;  // Some machine has spools, or may have. Otherwise the shelf is left alone.
+    std::vector<MachineId> keepers;  // of a primary's log: see mailbox::Releases::keepers
+    bool is_concerned = false;       // Some machine has spools, or may have. Otherwise the shelf is left alone.
   };
 
   Coordinator(mailbox::Outbox& gate, EventLog& log, Outlets outlets)
@@ -56,6 +49,8 @@ class Coordinator {
   bool wants_turn() const;
 
   std::optional<Lineage> Offer(const std::string& application) const;
+  const std::set<MachineId>& awaited() const { return decisions_.awaited; }
+  std::vector<mailbox::KeptLineage> Kept(const std::string& application) const;
 
  private:
   struct Asked {
@@ -74,6 +69,7 @@ class Coordinator {
   void BeginTerm();
   void Settle(const Situation& situation);
   void Forget(const Situation& situation);
+  void FollowSeals(const Situation& situation);
   // Each returns whether it is done with the request.
   bool Advance(Asked& asked, const mailbox::frame::OpenSpool& open, const Situation& situation);
   bool Advance(Asked& asked, const mailbox::frame::ReadSpool& read, const Situation& situation);
@@ -82,7 +78,6 @@ class Coordinator {
   void Refuse(const Asked& asked);
   void TellView();
   void TellShelf(Instant now, const Situation& situation);
-  void DecideOffers(Instant now, const Situation& situation);
 
   mailbox::Outbox& gate_;
   EventLog& log_;
@@ -92,30 +87,27 @@ class Coordinator {
   std::vector<Order> orders_;
   std::optional<Settlement> settlement_;
   std::map<std::string, std::pair<mailbox::InstanceId, uint64_t>> last_failed_;  // an owner's release, by application
-  bool is_shelf_waiting_ = false;             // for some release that it has not been told of
-  std::optional<Custody> nothing_to_forget_;  // under which that was last found, unless anything has changed since
+  bool is_shelf_waiting_ = false;  // for some release that it has not been told of
+  bool may_forget_ = false;        // Something has changed since nothing was found to forget.
 
   View view_;  // as of the last Step
 
   // What the shelf has been told.
   View view_told_;
-  std::tuple<std::optional<Lineage>, uint64_t, size_t> releases_told_;  // how many were settled, and their pieces
+  // How many releases were settled, their pieces, and the changes of the seals.
+  std::tuple<std::optional<Lineage>, uint64_t, size_t, uint64_t> releases_told_;
   Instant releases_told_at_ = kLongAgo;
 
   // What it has last reported.
-  std::map<std::string, Lineage> offers_;
-  std::set<std::string> awaiting_mate_;
-  std::vector<Report::Proposal> proposals_;
+  Decisions decisions_;
   LineagesOfApplications lineages_;
+  std::vector<std::pair<std::string, mailbox::KeptLineage>> unsealed_;
   uint64_t releases_seen_ = 0;
-  bool is_fetching_ = false;
-  uint64_t pieces_fetched_ = 0;
 
-  Instant held_up_since_ = kNever;
-  Instant awaits_mate_since_ = kNever;
-  bool has_given_up_on_mate_ = false;
+  // The log's, as of the last Step.
+  std::optional<Lineage> seals_are_of_;
+  mailbox::Seals seals_;
   bool may_settle_ = false;
-  bool may_offer_ = false;
 };
 
 }  // namespace hitless::spool

@@ -2,14 +2,22 @@
 
 #include <fmt/core.h>
 
+#include "spool/notices.h"
+
 namespace hitless::spool {
 namespace {
 
-// Most are of messages that a crash left unfinished, and no spool with the rest will ever come. Once no
-// machine can have one, so much is still kept in case a backup does.
-constexpr size_t kMostLeftovers = 8;
-constexpr size_t kMostBytesOfLeftovers = 32 * kMiB;
 constexpr size_t kMostFinishedRemembered = 4096;
+
+// What a WAL had behind a flaw may go on beyond its stamp, if its machine was one that the seal should have waited for.
+bool IsCovered(const Index& index, const mailbox::Seal& seal) {
+  // A catch-up may have got ahead of the primary's disk, but nothing was revealed on its account.
+  const bool was_catching_up = index.head && index.head->is_partial && !index.head->is_salvaged &&
+                               index.label.epoch == seal.covers.epoch && !seal.has_given_up;
+  if (seal.covers == LogStamp{} || (index.stamp() > seal.covers && !was_catching_up)) return false;
+  const bool has_known_end = index.head && !index.head->is_salvaged;
+  return (!index.head || index.head->branch == seal.branch) && (has_known_end || !seal.has_given_up);
+}
 
 }  // namespace
 
@@ -40,12 +48,20 @@ bool Disposal::IsFinished(const Label& label, SpoolDigest edition) const {
   });
 }
 
-bool Disposal::IsSpent(const Spool& spool) {
-  const Index& index = spool.index;
-  if (index.is_spent() || IsFinished(index.label, index.Edition())) return true;
-  if (!index.is_leftover() || advanced_.contains(spool.serial)) return false;
-  const ReleaseFilter& released = FilterOf(index.label);
-  return std::ranges::none_of(index.blocks, [&](const auto& entry) { return released.Awaits(entry.second); });
+bool Disposal::WasRemoved(SpoolDigest edition) const {
+  return collection_.removals().contains(edition) || HasMark(*releases_, {}, edition);
+}
+
+bool Disposal::IsSpent(const Index& index) const {
+  const mailbox::Seal* const seal = releases_->seals().Find(index.label.lineage);
+  return index.is_spent() || IsFinished(index.label, index.Edition()) ||
+         (seal != nullptr && seal->is_released && IsCovered(index, *seal));
+}
+
+bool Disposal::IsLate(const Index& index) const {
+  const mailbox::Seal* const seal = releases_->seals().Find(index.label.lineage);
+  if (seal == nullptr || IsCovered(index, *seal)) return false;
+  return seal->is_released || !IsPartOf(*seal, index.label);
 }
 
 void Disposal::Step() {
@@ -53,11 +69,11 @@ void Disposal::Step() {
   for (const auto& [id, spool] : collection_.spools()) ids.push_back(id);
   for (const SpoolId id : ids) {
     Spool& spool = *collection_.Find(id);
-    spool.is_finished = spool.is_finished || IsSpent(spool);
+    spool.is_finished = spool.is_finished || IsSpent(spool.index);
     if (const std::optional<Permit> permit = PermitRemoval(proof::OwnersWord{spool.is_finished}); !permit) {
       if (advanced_.insert(spool.serial).second) AdvanceCursor(spool);
-    } else if (spool.index.is_leftover() || KeepFragments(spool)) {
-      if (!spool.index.is_leftover())
+    } else {
+      if (!spool.index.is_empty())
         log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} is no longer needed.", ToString(id)));
       const bool may_have_unread = !IsFinished(spool.index.label, DigestOf(Mark::kRead, id));
       OnFinished(spool.index.Edition());
@@ -86,57 +102,6 @@ void Disposal::AdvanceCursor(Spool& spool) {
   }
   place = std::min(place, {index.label.blocks, UINT32_MAX});  // See Index::is_spent.
   if (place > index.cursor.before) collection_.MoveCursor(spool, place);
-}
-
-bool Disposal::KeepFragments(Spool& spool) {
-  const Label& label = spool.index.label;
-  const SpoolId id{DigestOf(Mark::kLeftover, label.id).value};
-  if (const Spool* const leftover = collection_.Find(id)) return leftover->state() != State::kWriting;
-  if (finished_.contains(DigestOf(Mark::kRead, id))) return true;
-  const ReleaseFilter& released = FilterOf(label);
-  Blocks blocks;
-  for (uint32_t number = 1; number <= label.blocks; ++number) {
-    if (!spool.index.blocks.contains(number) || !released.Awaits(spool.index.blocks.at(number))) continue;
-    auto read = collection_.Read(spool, number);
-    if (auto* const block = std::get_if<mailbox::SpoolBlock>(&read)) {
-      const uint32_t new_number = block->number = static_cast<uint32_t>(blocks.size() + 1);
-      blocks[new_number] = std::move(*block);
-    } else if (std::get<Collection::Absence>(read) == Collection::Absence::kForNow) {
-      return false;
-    }
-  }
-  if (blocks.empty()) return true;
-  const auto count = static_cast<uint32_t>(blocks.size());
-  collection_.Add({.label = {.id = id, .application = label.application, .lineage = label.lineage, .blocks = count},
-                   .head = Head{}},
-                  std::move(blocks));
-  collection_.Find(id)->draft->takes_room = false;  // It frees the whole spool.
-  return false;
-}
-
-// Only a primary knows the custody. It tells the others as it does of any spool that is finished.
-void Disposal::LimitLeftovers(const Custody& custody, const std::set<std::string>& unread) {
-  std::vector<std::pair<LineageRank, SpoolId>> by_age;
-  for (const auto& [id, spool] : collection_.spools()) {
-    const Label& label = spool.index.label;
-    if (spool.index.is_leftover()) by_age.emplace_back(RankOf(label.lineage), id);
-  }
-  std::ranges::sort(by_age, std::greater());
-  size_t count = 0;
-  size_t bytes = 0;
-  for (const auto& [rank, id] : by_age) {
-    const Index& index = collection_.Find(id)->index;
-    const auto permit = PermitRemoval(
-        proof::NoOtherPart{unread.contains(index.label.application) || custody.MayBeElsewhere(index.label.lineage)});
-    if (!permit) continue;
-    if (count < kMostLeftovers && bytes + index.file_size <= kMostBytesOfLeftovers) {
-      ++count;
-      bytes += index.file_size;
-    } else {
-      OnFinished(DigestOf(Mark::kRead, id));
-      collection_.Remove(id, *permit, /*may_have_unread=*/false);
-    }
-  }
 }
 
 }  // namespace hitless::spool

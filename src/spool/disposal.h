@@ -6,10 +6,7 @@
 namespace hitless::spool {
 
 // Carries out on one machine what the log says has been released. It moves the cursors, and removes each spool that has
-// been read to its end.
-//
-// A WAL that was put back can leave a message's fragments in two copies, and the second may turn up much later. So a
-// spool's fragments outlast it, in a leftover, until their message has been released.
+// been read to its end, or that a seal shows to have nothing more.
 class Disposal {
  public:
   Disposal(Collection& collection, EventLog& log) : collection_(collection), log_(log) {}
@@ -20,15 +17,16 @@ class Disposal {
   // Another machine has learnt so from the log, or from its operator.
   void OnFinished(SpoolDigest edition);
   bool IsFinished(const Label& label, SpoolDigest edition) const;
+  bool WasRemoved(SpoolDigest edition) const;  // by an operator
   // After any of those, and after any change to the collection.
   void Step();
-  // It spares those of the applications that have spools `unread`.
-  void LimitLeftovers(const Custody& custody, const std::set<std::string>& unread);
+  // Its lineage was sealed without it, and it may have what the application was never given. It is kept for an
+  // operator.
+  bool IsLate(const Index& index) const;
 
  private:
-  bool IsSpent(const Spool& spool);
+  bool IsSpent(const Index& index) const;
   void AdvanceCursor(Spool& spool);
-  bool KeepFragments(Spool& spool);  // false if it must be tried again
 
   Collection& collection_;
   EventLog& log_;

@@ -43,6 +43,19 @@ struct Piece {
   static void Fields(auto& self, auto&& visit) { visit(self.answers, self.head, self.cursor, self.blocks, self.next); }
 };
 
+// Version 2.0.1 lists the copies that left it no spool. Only read.
+struct EmptyCopy {
+  Lineage lineage;
+  Epoch epoch;
+  uint64_t branch = 0;
+  uint64_t index = 0;
+  std::vector<std::string> but_for;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.lineage, self.epoch, self.branch, self.index, self.but_for);
+  }
+};
+
 struct Message {
   static constexpr uint8_t kType = 1;
   Standing standing = Standing::kOutsider;
@@ -53,11 +66,16 @@ struct Message {
   std::optional<Want> want;
   std::optional<Piece> piece;
   std::vector<EmptyCopy> empty_copies;
+  // The sender's names, if it has listed all that it has of any lineage but `living`.
+  std::vector<MachineId> hands_in_as;
+  std::optional<Lineage> living;
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.standing, self.digest, self.spools, self.removed, self.finished, self.want, self.piece);
     if (self.piece && self.piece->head) Head::LaterFields(*self.piece->head, visit);
-    visit(Appended(self.empty_copies));
+    visit(Appended(self.empty_copies), Appended(self.hands_in_as), Appended(self.living));
+    if (self.piece && self.piece->head) visit(Appended(self.piece->head->origin));
+    for (auto& listed : self.spools) visit(Appended(listed.label.lineage.id));
   }
 };
 
@@ -77,7 +95,9 @@ struct Excerpt {
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.label, self.contents, self.piece);
-    if (self.piece.head) Head::LaterFields(*self.piece.head, visit);
+    if (!self.piece.head) return;
+    Head::LaterFields(*self.piece.head, visit);
+    visit(Appended(self.piece.head->origin));
   }
 };
 

@@ -18,26 +18,41 @@ std::span<const Item> TakeSome(std::span<const Item>& items, auto&& size_of) {
   return std::exchange(items, items.subspan(count)).first(count);
 }
 
-}  // namespace
+constexpr std::string_view kNoApplication = "(none)";
 
-std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
+std::vector<std::string> NamesOfMailboxes(const Copy& copy) {
   std::vector<std::string> names;
   for (const auto& [name, mailbox] : copy.mailboxes->mailboxes()) names.push_back(name);
   return names;
 }
 
+}  // namespace
+
+std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
+  std::vector<std::string> names = NamesOfMailboxes(copy);
+  for (const auto& [serial, piece] : copy.mailboxes->releases().pieces()) {
+    if (!piece.application.empty() && std::ranges::count(names, piece.application) == 0)
+      names.push_back(piece.application);
+  }
+  if (names.empty() && !copy.is_partial) names.emplace_back(kNoApplication);
+  return names;
+}
+
 Extract::Extract(Copy copy, const std::string& application)
     : copy_(std::move(copy)), table_(copy_.mailboxes->FindTable(application)) {
-  const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);
-  const mailbox::Position& position = mailbox.position();
+  const mailbox::Position& position = copy_.mailboxes->PositionOf(application);
+  const mailbox::Releases& releases = copy_.mailboxes->releases();
   head_ = {.summary = {copy_.exact, position.owner, position.committed, position.last, position.last_request,
                        position.checkpoint},
            .branch = copy_.branch()};
-  for (const auto& names : copy_.mailboxes->releases().Of(application)) head_.releases.push_back(*names);
+  for (const auto& names : releases.Of(application)) head_.releases.push_back(*names);
   head_.is_partial = copy_.is_partial;
   head_.is_salvaged = copy_.is_salvaged;
   head_.index = copy_.index();
   head_.loss_ends_at = copy_.loss_ends_at;
+  head_.origin = {NamesOfMailboxes(copy_), releases.keepers(), releases.seals().all(), position.offered};
+  if (copy_.mailboxes->Find(application) == nullptr) return;
+  const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);
   if (mailbox.lacks_deliveries()) head_.lacks_through = mailbox.before_first();
   head_.summary.seating.generation = position.generation;
   // The seats would count requests whose changes the table no longer has.
@@ -53,6 +68,9 @@ Extract::Extract(Copy copy, const std::string& application)
     if (!copy_.exact && orphans.application == application) TakeOrphans(orphans);
   }
 
+  for (const mailbox::Store::Consumed* commit : last_commits_) {
+    for (const mailbox::Delivery& delivery : commit->deliveries) NoteLastCommitted(delivery);
+  }
   std::vector<Remnant*> by_tags;
   for (auto& [id, remnant] : remnants_) {
     remnant.info.id = id;
@@ -85,11 +103,27 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
   for (const mailbox::Store::Consumed& commit : copy_.mailboxes->consumed()) {
     if (copy_.no_successor || copy_.exact || commit.mailbox != &mailbox) continue;
     for (const mailbox::Delivery& delivery : commit.deliveries) take(position.committed, delivery);
+    if (!copy_.mailboxes->has_undone_commits()) last_commits_.push_back(&commit);
   }
   for (const auto& [number, delivery] : mailbox.aside()) take(number, delivery);
   for (auto number = mailbox.before_first().next(); number <= position.last; number = number.next()) {
     take(number, mailbox.at(number));
   }
+}
+
+// After every association has its tags.
+void Extract::NoteLastCommitted(const mailbox::Delivery& delivery) {
+  Origin& origin = *head_.origin;
+  delivery.Visit(Overloaded{[&](const mailbox::Received& received) {
+                              origin.last_committed.AddMessage(remnants_[received.association].info.tags(),
+                                                               received.tsns);
+                              ++origin.last_committed_count.messages;
+                            },
+                            [&](const mailbox::SendFailed& failed) {
+                              origin.last_committed.AddItem(mailbox::DigestOfSend(failed.association, failed.send));
+                              ++origin.last_committed_count.sends;
+                            },
+                            [](const auto&) {}});
 }
 
 void Extract::TakeAssociation(const sctp::Tcb& tcb) {
@@ -99,7 +133,6 @@ void Extract::TakeAssociation(const sctp::Tcb& tcb) {
   for (const sctp::Extent extent : sctp::StrandedMessages(tcb)) {
     whole[extent.last] = extent.first;
     remnant.messages.push_back({extent, &assembled_.emplace_back(tcb.held.MessageAt(extent)), /*offered=*/false});
-    head_.has_holes |= !copy_.exact && !assembled_.back().unordered;
   }
   for (const auto& [tsn, chunk] : tcb.held.chunks()) {
     const auto next = whole.lower_bound(tsn);

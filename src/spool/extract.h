@@ -35,18 +35,17 @@ struct Copy {
 };
 
 // What a copy holds for one application, laid out as a spool: every message that is whole and not committed, whether or
-// not its turn had come, and every send that is neither confirmed nor committed as failed. A commit that may
-// not have been replicated does not count. Another copy may have the rest of a message, so one that is not exact
-// also has its fragments. It copies no payload.
+// not its turn had come, and every send that is neither confirmed nor committed as failed. It also has what its last
+// commits consumed, since a successor may have gone on without them. Another copy may have the rest of a message, so
+// one that is not exact also has its fragments. It copies no payload.
 class Extract {
  public:
   Extract(Copy copy, const std::string& application);
+  // Each gets a spool, even an empty one, since that shows an older copy's messages to have been committed. So does a
+  // whole copy that has no mailbox, under a name that no application can have.
   static std::vector<std::string> ApplicationsOf(const Copy& copy);
 
   const Head& head() const { return head_; }
-  bool empty() const {
-    return slices_.empty() && head_.summary.checkpoint.empty() && head_.releases.empty() && !head_.has_lost_some();
-  }
   uint32_t blocks() const { return static_cast<uint32_t>(slices_.size()); }
   mailbox::SpoolBlock Block(uint32_t number) const;
 
@@ -79,6 +78,7 @@ class Extract {
   };
 
   void TakeDeliveries(const mailbox::Mailbox& mailbox);
+  void NoteLastCommitted(const mailbox::Delivery& delivery);
   void TakeAssociation(const sctp::Tcb& tcb);
   void TakeOrphans(const sctp::Orphans::OfAssociation& orphans);
   static void Sort(Remnant& remnant);
@@ -91,7 +91,8 @@ class Extract {
   const mailbox::Table* table_;
   Head head_;
   std::map<AssociationId, Remnant> remnants_;
-  std::deque<sctp::Message> assembled_;  // from held chunks
+  std::deque<sctp::Message> assembled_;                        // from held chunks
+  std::vector<const mailbox::Store::Consumed*> last_commits_;  // that no successor is known to have lacked
   std::vector<Bytes> deletions_;
   std::vector<Slice> slices_;
 };

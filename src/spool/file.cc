@@ -99,6 +99,7 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
     Head::LaterFields(head, decoder);
   }
   decoder(Appended(frame.label.lineage.id));
+  if (auto* const head = std::get_if<Head>(&frame.content)) decoder(Appended(head->origin));
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
 
@@ -176,7 +177,7 @@ std::vector<Bytes> FramesOf(const Label& label, const Head& head) {
     std::vector<mailbox::ReleasedNames> some;
     for (size_t size = 0; next != head.releases.end() && size < kMiB; ++next) size += some.emplace_back(*next).bytes();
     AppendChecked(frames.emplace_back(), label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch,
-                  some, pieces, head.is_partial, RestOfHead{head}, label.lineage.id);
+                  some, pieces, head.is_partial, RestOfHead{head}, label.lineage.id, head.origin);
   } while (next != head.releases.end());
   return frames;
 }
@@ -216,6 +217,7 @@ Index ReadIndex(Folder& folder, SpoolId id) {
 Index ReadHead(Folder& folder, SpoolId id) {
   const std::optional<Frame> frame = ReadFrame(folder, id, 0);
   Index index{.label = frame ? frame->label : Label{.id = id}};
+  if (const Head* const head = frame ? std::get_if<Head>(&frame->content) : nullptr) index.head = *head;
   ReadCursor(folder, index);
   return index;
 }
@@ -230,8 +232,7 @@ Folder::Error WriteCursor(Folder& folder, const Index& index) {
   const SpoolId id = index.label.id;
   const std::string partial = PartialName(CursorName(id));
   Bytes frame;
-  // Version 1 knows a leftover by a cursor past its end. After a rollback it would otherwise report a spool for ever.
-  AppendChecked(frame, id, index.is_leftover() ? Cursor{.before = {index.label.blocks + 1, 0}} : index.cursor);
+  AppendChecked(frame, id, index.cursor);
   Folder::Error error = folder.Remove(partial);
   if (!error) error = folder.Append(partial, frame);
   if (!error) error = folder.Rename(partial, CursorName(id));

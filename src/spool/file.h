@@ -41,6 +41,21 @@ struct Label {
   }
 };
 
+// What a spool says of the copy that it was made from.
+struct Origin {
+  std::vector<std::string> applications;  // that have a spool of that copy, so that a missing one shows
+  std::vector<MachineId> keepers;         // see mailbox::Releases::keepers
+  std::vector<mailbox::Seal> seals;       // of earlier lineages
+  mailbox::DeliveryNumber offered;
+  // What its last commits have consumed. The blocks have that too, in case a successor went on without those.
+  mailbox::ReleasedNames last_committed;
+  mailbox::SpoolCount last_committed_count;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.applications, self.keepers, self.seals, self.offered, self.last_committed, self.last_committed_count);
+  }
+};
+
 // What a spool says beside its blocks.
 struct Head {
   mailbox::SpoolSummary summary;
@@ -54,10 +69,12 @@ struct Head {
   uint64_t index = 0;        // of the log, that the copy had reached in its epoch
   std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index. Zero, for a torn write.
   mailbox::DeliveryNumber
-      lacks_through;  // A partial copy may lack the deliveries up to here. Zero if none, or unknown.
-  // Some messages waited for earlier ones of their streams, which a later copy may have.
-  bool has_holes = false;
+      lacks_through;             // A partial copy may lack the deliveries up to here. Zero if none, or unknown.
+  std::optional<Origin> origin;  // Version 2 wrote none. Whatever carries a head appends it last.
+  bool has_holes = false;        // Only read.
 
+  std::span<const mailbox::Seal> seals() const { return origin ? origin->seals : std::span<const mailbox::Seal>(); }
+  mailbox::DeliveryNumber offered() const { return origin ? origin->offered : summary.committed; }
   bool has_lost_some() const { return is_salvaged && loss_ends_at != 0U; }
   static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
   // Version 2.0.0 lacks these, so whatever carries a head appends them.
@@ -112,7 +129,14 @@ struct Index {
   bool is_damaged() const { return !head || blocks.size() < label.blocks; }
   // The application must be told that something is missing, here or in the WAL that it stems from.
   bool shows_loss() const { return is_damaged() || head->has_lost_some(); }
-  // It has only the fragments of a spool that has been released. They wait for a copy with the rest of their messages.
+  // It has all that its copy had, and that was all of the state.
+  bool is_whole() const { return !is_damaged() && !head->is_partial && !head->is_salvaged && !is_leftover(); }
+  // It has nothing for an application. It may still pass releases on, and show older copies to be out of date.
+  bool is_empty() const {
+    return is_leftover() || (label.blocks == 0 && !shows_loss() && head->summary.checkpoint.empty());
+  }
+  LogStamp stamp() const { return {label.epoch, head ? head->index : 0}; }
+  // Version 2 kept so the fragments of a spool that had been released, for a copy with the rest of their messages.
   bool is_leftover() const { return label.epoch == Epoch{} && !label.application.empty(); }
   // Version 1 recorded so that it had been released to its end.
   bool is_spent() const { return !is_leftover() && label.blocks > 0 && cursor.before.block > label.blocks; }
@@ -123,11 +147,11 @@ struct Index {
 
 // The names under which the log says something of a whole spool.
 enum class Mark : uint8_t {
-  kRead,      // A sound copy has been read to its end. This is that copy's edition.
-  kForkRead,  // Its checkpoints have been given, though a later copy has others.
-  kPassedOn,  // The log has taken over the releases in its head.
-  kLeftover,  // No mark: the id of its leftover.
-  kNotice,    // Likewise, of its notices: see notices.h.
+  kRead,        // A sound copy has been read to its end. This is that copy's edition.
+  kForkRead,    // Its checkpoints have been given, though a later copy has others.
+  kPassedOn,    // The log has taken over the releases in its head.
+  kNotice = 4,  // No mark: the id of a notice, see notices.h.
+  kGivenUp,     // Of a lineage and a machine, and not of a spool: nothing waits for that machine's copy.
 };
 SpoolDigest DigestOf(Mark mark, SpoolId id);
 
@@ -147,7 +171,7 @@ void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& bloc
 
 // Reads and checks the whole file.
 Index ReadIndex(Folder& folder, SpoolId id);
-// Only the label of the first frame, if that is sound, and the cursor.
+// Only the first frame, if that is sound, and the cursor.
 Index ReadHead(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
 Folder::Error WriteCursor(Folder& folder, const Index& index);

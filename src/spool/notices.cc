@@ -3,7 +3,6 @@
 namespace hitless::spool {
 namespace {
 
-// Every machine and every process makes the same one. No lineage begins with epoch zero.
 Index NoticeOf(SpoolId lost, const std::string& application) {
   const SpoolId id{Crc64(AsBytes(application), DigestOf(Mark::kNotice, lost).value)};
   const Lineage lineage{.cluster_id = static_cast<uint32_t>(lost.value) | 1};
@@ -13,8 +12,30 @@ Index NoticeOf(SpoolId lost, const std::string& application) {
 
 }  // namespace
 
-// From another machine's copy, while this one was away.
-bool Notices::WasRead(SpoolId id) const {
+SpoolId IdOfNotice(const std::string& application, const Lineage& lineage) {
+  return {Crc64(AsBytes(application), DigestOf(Mark::kNotice, {lineage.number()}).value)};
+}
+
+void GiveNotice(Collection& collection, const std::string& application, const Lineage& lineage) {
+  const SpoolId id = IdOfNotice(application, lineage);
+  if (collection.Find(id) != nullptr) return;
+  collection.Add({.label = {.id = id, .application = application, .lineage = lineage, .epoch = Epoch{1}},
+                  .head = Head{.is_salvaged = true}},
+                 {});
+}
+
+bool IsPartOf(const mailbox::Seal& seal, const Label& label) {
+  const mailbox::Seal::Share* const share = seal.Find(label.application);
+  return IsNotice(label) || (share != nullptr && std::ranges::count(share->spools, label.id) > 0);
+}
+
+// A seal names it, or it was read from another machine's copy while this one was away.
+bool Notices::IsAccountedFor(SpoolId id) const {
+  for (const mailbox::Seal& seal : disposal_.releases().seals().all()) {
+    for (const mailbox::Seal::Share& share : seal.shares) {
+      if (std::ranges::count(share.spools, id) > 0) return true;
+    }
+  }
   return std::ranges::any_of(disposal_.releases().pieces(), [&](const auto& entry) {
     return std::ranges::count(entry.second.names->spools, DigestOf(Mark::kRead, id)) > 0;
   });
@@ -23,7 +44,7 @@ bool Notices::WasRead(SpoolId id) const {
 void Notices::Give(const std::set<std::string>& applications) {
   std::vector<Index> notices;
   for (const auto& [id, spool] : collection_.spools()) {
-    if (!spool.index.label.application.empty() || spool.is_finished || WasRead(id) || !collection_.IsGivenUp(id))
+    if (!spool.index.label.application.empty() || spool.is_finished || IsAccountedFor(id) || !collection_.IsGivenUp(id))
       continue;
     for (const std::string& application : applications) notices.push_back(NoticeOf(id, application));
   }
@@ -40,7 +61,7 @@ void Notices::Withdraw() {
       return !entry.second.index.label.application.empty() &&
              NoticeOf(entry.first, label.application).label.id == label.id;
     };
-    if (label.lineage.first_epoch == Epoch{} && std::ranges::any_of(collection_.spools(), is_its_spool))
+    if (IsOfNoLineage(label.lineage) && std::ranges::any_of(collection_.spools(), is_its_spool))
       disposal_.OnFinished(notice.index.Edition());
   }
 }

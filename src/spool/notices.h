@@ -4,8 +4,19 @@
 
 namespace hitless::spool {
 
-// A spool of which nothing can be read does not say whose it was. So every application gets a *notice* of it: a spool
-// that is empty and damaged, of a lineage that never was. That is copied, read and released like any other.
+// A *notice* tells an application that something is missing from a lineage's spools. It is a spool that is empty and
+// damaged, and is copied, read and released like any other. Every machine and every process makes the same one.
+SpoolId IdOfNotice(const std::string& application, const Lineage& lineage);
+inline bool IsNotice(const Label& label) { return label.id == IdOfNotice(label.application, label.lineage); }
+void GiveNotice(Collection& collection, const std::string& application, const Lineage& lineage);
+// Whether the seal names that spool. It need not name a notice, since damage may come later.
+bool IsPartOf(const mailbox::Seal& seal, const Label& label);
+
+// No lineage begins with epoch zero.
+inline bool IsOfNoLineage(const Lineage& lineage) { return lineage.first_epoch == Epoch{}; }
+
+// A spool of which nothing can be read does not say whose it was. Unless a seal does, every application gets a notice
+// of it, of a lineage that never was.
 //
 // The file itself stays for the operator, since the disk may yet give it up.
 class Notices {
@@ -17,7 +28,7 @@ class Notices {
   void Withdraw();
 
  private:
-  bool WasRead(SpoolId id) const;
+  bool IsAccountedFor(SpoolId id) const;
 
   Collection& collection_;
   Disposal& disposal_;

@@ -43,11 +43,12 @@ struct View {
   Standing standing = Standing::kOutsider;
   std::optional<Lineage> living;            // Its spools stay where they are, unread, until it ends.
   std::optional<WholeCopies> whole_copies;  // only on its primary
-  bool calls = false;       // The primary may lack some of this machine's spools, or the other way round.
-  uint64_t wal_room = 0;    // that spools must leave free on the disk
-  uint64_t memory = 0;      // No copy is fetched while this much of those that were fetched is not on the disk.
-  bool lacks_mate = false;  // The pair's other machine is away, with whatever copies it has.
-  Custody custody;          // only on a primary
+  bool calls = false;     // The primary may lack some of this machine's spools, or the other way round.
+  uint64_t wal_room = 0;  // that spools must leave free on the disk
+  uint64_t memory = 0;    // No copy is fetched while this much of those that were fetched is not on the disk.
+  Custody custody;        // only on a primary
+  // What the roll may call this machine, unless it still holds a copy of an ended lineage that is not spooled.
+  std::vector<MachineId> hands_in_as;
   // Every application, while a spool cannot tell whose it is and no machine within reach has a better copy.
   std::set<std::string> possible_owners;
 
@@ -56,6 +57,7 @@ struct View {
 
 // The releases in the node's copy of the log.
 struct Released {
+  Lineage living;
   std::shared_ptr<const mailbox::Releases> releases;
 };
 
@@ -86,24 +88,40 @@ struct Discard {
   Permit permit;
 };
 
-using Order = std::variant<Keep, View, Released, Request, Call, Reply, Inspect, Discard>;
+// The operator's word that no spool is to wait for that machine any longer.
+struct GiveUp {
+  MachineId machine;
+};
+
+using Order = std::variant<Keep, View, Released, Request, Call, Reply, Inspect, Discard, GiveUp>;
 
 using LineagesOfApplications = std::set<std::pair<std::string, uint64_t>>;
+
+// Of a primary's shelf. It proposes facts for as long as the log seems to lack them.
+struct Decisions {
+  struct Release {
+    std::string application;
+    mailbox::ReleasedNames names;
+  };
+
+  std::map<std::string, Lineage> offers;  // by application
+  std::set<MachineId> awaited;
+  std::vector<Release> releases;
+  std::vector<mailbox::Seal> seals;
+};
 
 struct Report {
   struct Answer {
     ConnectionId connection;
     Bytes bytes;
   };
-  struct Proposal {
-    std::string application;
-    mailbox::ReleasedNames names;
-  };
 
   std::vector<Status> spools;       // all that are yet to be read
   bool incomplete = false;          // the folder may have more, which an error hides
   bool has_files = false;           // of any kind, so that it wants inspections
   LineagesOfApplications lineages;  // of which those have messages, fragments or releases
+  std::optional<Lineage> withheld;  // the living one, if the digest leaves out some spools for that reason
+  std::vector<std::pair<std::string, mailbox::KeptLineage>> kept;  // by application, of the lineages without a seal
 
   Consignment seen;                   // the last whose spools are in that list
   std::vector<SafeConsignment> safe;  // since the last report: all that they held is synced, or released
@@ -112,16 +130,11 @@ struct Report {
   // Two shelves have the same digest if they have the same spools of ended lineages. It is zero for none.
   uint64_t digest = 0;
   bool in_memory = false;          // some of those is not on the disk
-  std::vector<uint64_t> gathered;  // the digests of the latest callers that have nothing more to give
-  bool is_fetching = false;
   uint64_t pieces_fetched = 0;     // ever
   uint64_t fetched_in_memory = 0;  // bytes
 
-  // These two only from a primary's shelf. It proposes releases for as long as the log seems to lack them.
-  std::map<std::string, Lineage> offers;  // by application
-  std::vector<Proposal> proposals;
-  std::set<std::string> awaiting_mate;  // The absent mate may have older messages than those applications are offered.
-  uint64_t releases_seen = 0;           // how many that log had settled
+  Decisions decisions;
+  uint64_t releases_seen = 0;  // how many the log had settled, as far as those know
 
   std::vector<Answer> answers;  // one for each Request
   // The host carries these two. An empty reply asks it to hang up. A Reply must follow the call.

@@ -8,22 +8,12 @@ namespace frame = mailbox::frame;
 constexpr size_t kGivenPerAnswer = 512 * kKiB;
 constexpr size_t kReadPerAnswer = 8 * kMiB;  // most of which may have been released
 
-const Head& HeadOf(const Spool& spool) {
-  static const Head kNone;
-  return spool.index.head ? *spool.index.head : kNone;
-}
-
-auto Recency(const Spool* spool) {
-  const mailbox::SpoolSummary& summary = HeadOf(*spool).summary;
-  return std::tuple(spool->index.label.epoch, summary.last_request, !HeadOf(*spool).is_salvaged, summary.last,
-                    summary.committed, summary.exact);
-}
-
 // The copies of the earliest branch whose checkpoints are yet to be given. `spools` have the latest first.
 std::vector<const Spool*> UnreadFork(const mailbox::Releases& releases, std::span<const Spool* const> spools) {
   const Spool& latest = *spools.front();
   const auto is_unread_fork = [&](const Spool* spool) {
-    if (spool->index.is_leftover() || !spool->index.head || HeadOf(*spool).branch == HeadOf(latest).branch)
+    if (spool->index.is_empty() || spool->index.is_leftover() || !spool->index.head ||
+        HeadOf(*spool).branch == HeadOf(latest).branch)
       return false;
     const Bytes& checkpoint = HeadOf(*spool).summary.checkpoint;
     const auto is_checkpoint = [](const auto& entry) { return entry.second.is_checkpoint(); };
@@ -36,24 +26,6 @@ std::vector<const Spool*> UnreadFork(const mailbox::Releases& releases, std::spa
   const uint64_t earliest = fork.empty() ? 0 : HeadOf(*fork.back()).branch;
   std::erase_if(fork, [&](const Spool* spool) { return HeadOf(*spool).branch != earliest; });
   return fork;
-}
-
-// Whether it stems from a WAL that has lost something, which no whole copy of the same history makes up for.
-bool LacksWhatNoneHas(const Spool& spool, std::span<const Spool* const> all, const EmptyCopies& empty_copies) {
-  const Head& head = HeadOf(spool);
-  if (!head.has_lost_some() || !head.loss_ends_at) return head.has_lost_some();
-  const auto is_past_loss = [&](uint64_t branch, Epoch epoch, uint64_t index) {
-    return branch == head.branch && epoch >= spool.index.label.epoch && index >= *head.loss_ends_at;
-  };
-  const auto has_got_past_loss = [&](const Spool* other) {
-    const Head& others = HeadOf(*other);
-    return !other->index.is_damaged() && !others.is_partial &&
-           is_past_loss(others.branch, other->index.label.epoch, others.index);
-  };
-  const auto had_nothing_left = [&](const EmptyCopy& copy) {
-    return copy.StandsFor(spool.index.label) && is_past_loss(copy.branch, copy.epoch, copy.index);
-  };
-  return std::ranges::none_of(all, has_got_past_loss) && std::ranges::none_of(empty_copies.all(), had_nothing_left);
 }
 
 Place StartOf(const Spool& spool, std::span<const Spool* const> all) {
@@ -76,40 +48,22 @@ mailbox::SpoolBlock& BlockFor(const sctp::AssociationInfo& association, bool is_
 
 }  // namespace
 
-Reading::Reading(Collection& collection, const mailbox::Releases& releases, std::vector<const Spool*> spools,
+Reading::Reading(Collection& collection, const mailbox::Releases& releases, const Selection& selection,
                  RequestNumber accepted)
     : collection_(collection),
-      lineage_(spools.front()->index.label.lineage),
-      released_(releases, spools.front()->index.label) {
-  std::ranges::stable_sort(spools, std::greater(), Recency);
-  const std::vector<const Spool*> fork = UnreadFork(releases, spools);
+      lineage_(selection.given.front()->index.label.lineage),
+      released_(releases, selection.given.front()->index.label) {
+  const std::vector<const Spool*> fork = UnreadFork(releases, selection.given);
   if (fork.empty()) {
-    BeginMerge(spools, accepted);
+    BeginMerge(selection, accepted);
   } else {
     opened_ = {.summary = HeadOf(*fork.front()).summary, .is_fork = true};
     opened_.summary.exact = false;
-    for (const Spool* spool : fork) sources_.push_back({spool->id(), spool->serial});
+    for (const Spool* spool : fork) {
+      sources_.push_back({.id = spool->id(), .serial = spool->serial, .blocks = spool->index.blocks.size()});
+    }
   }
   RankTables();
-}
-
-bool Reading::LacksOldest(std::span<const Spool* const> spools) {
-  const Head& latest = HeadOf(**std::ranges::max_element(spools, {}, Recency));
-  return latest.is_partial && !latest.is_salvaged;
-}
-
-bool Reading::HasHoles(std::span<const Spool* const> spools) {
-  return HeadOf(**std::ranges::max_element(spools, {}, Recency)).has_holes;
-}
-
-bool Reading::HasGap(std::span<const Spool* const> spools) {
-  const Head& latest = HeadOf(**std::ranges::max_element(spools, {}, Recency));
-  const auto closes_it = [&](const Spool* other) {
-    const Head& head = HeadOf(*other);
-    return head.has_lost_some() || (!head.is_partial && head.summary.last >= latest.lacks_through);
-  };
-  return LacksOldest(spools) && latest.lacks_through != mailbox::DeliveryNumber{} &&
-         std::ranges::none_of(spools, closes_it);
 }
 
 void Reading::RankTables() {
@@ -121,25 +75,28 @@ void Reading::RankTables() {
   }
 }
 
-void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber accepted) {
-  opened_.summary = HeadOf(*spools.front()).summary;
-  opened_.damaged = std::ranges::any_of(spools, [](const Spool* spool) { return spool->index.is_damaged(); });
+void Reading::BeginMerge(const Selection& selection, RequestNumber accepted) {
+  opened_.summary = HeadOf(*selection.given.front()).summary;
+  opened_.damaged = selection.is_damaged;
   // A WAL that was put back can pass for the last, but not with a reader that has seen more.
   opened_.summary.exact = opened_.summary.exact && !opened_.damaged && accepted <= opened_.summary.last_request;
-  opened_.damaged |= HasGap(spools);
-  for (const Spool* spool : spools) {
-    // All that an older copy has beyond an exact one was committed, or was never acknowledged.
-    const bool is_skipped = opened_.summary.exact && spool != spools.front();
-    std::vector<Source>& list = is_skipped ? skipped_ : sources_;
-    list.push_back({spool->id(), spool->serial, StartOf(*spool, spools)});
-    list.back().is_leftover = spool->index.is_leftover();
-    if (is_skipped) continue;
-    opened_.damaged |= LacksWhatNoneHas(*spool, spools, collection_.empty_copies());
-    if (spool->is_on_other_disk) sources_.back().blocks_on_other_disk = spool->index.blocks.size();
+  for (const Spool* spool : selection.given) {
+    sources_.push_back({.id = spool->id(),
+                        .serial = spool->serial,
+                        .start = StartOf(*spool, selection.given),
+                        .blocks = spool->index.blocks.size()});
     const mailbox::SpoolCount count = spool->index.Unreleased();
     opened_.unreleased.messages += count.messages;
     opened_.unreleased.sends += count.sends;
   }
+  for (const Spool* spool : selection.superseded) superseded_.push_back(DigestOf(Mark::kRead, spool->id()));
+  const Origin* const origin = selection.FinalCommits();
+  if (origin == nullptr) return;
+  committed_messages_.messages = origin->last_committed.messages;
+  given_sends_.insert(origin->last_committed.items.begin(), origin->last_committed.items.end());
+  if (selection.whole->index.cursor.before != Place{}) return;  // They may be behind that.
+  opened_.unreleased.messages -= std::min(opened_.unreleased.messages, origin->last_committed_count.messages);
+  opened_.unreleased.sends -= std::min(opened_.unreleased.sends, origin->last_committed_count.sends);
 }
 
 std::optional<frame::SpoolBlocks> Reading::Next() {
@@ -149,13 +106,12 @@ std::optional<frame::SpoolBlocks> Reading::Next() {
     if (!std::ranges::all_of(sources_, std::bind_front(&Reading::Fill, this))) return std::nullopt;
     if (Source* const first = FirstInOrder()) {
       Take(*first, out);
-    } else if (!Conclude(out)) {
-      return std::nullopt;
+    } else {
+      Conclude(out);
     }
   }
-  out.damaged = opened_.damaged || IsDamaged();
-  // The copies that were skipped may have what the exact one turns out to lack.
-  return out.damaged && !skipped_.empty() ? std::nullopt : std::optional(std::move(out));
+  out.damaged = opened_.damaged;
+  return out;
 }
 
 bool Reading::Wants(const Source& source, uint32_t number, const Index::Entry& entry) const {
@@ -170,11 +126,10 @@ bool Reading::Fill(Source& source) {
   if (source.block && source.item < source.block->size()) return true;
   source.block.reset();
   Spool* const spool = collection_.Find(source.id);
-  if (spool == nullptr) return source.is_leftover;
-  if (spool->serial != source.serial) return false;
+  if (spool == nullptr || spool->serial != source.serial) return false;
   while (!source.block) {
-    // The other machine will mend new damage. To pass over it now would give those messages after later ones.
-    if (spool->index.blocks.size() < source.blocks_on_other_disk) return false;
+    // Another copy may make up for new damage. To pass over it now would give those messages after later ones.
+    if (spool->index.blocks.size() < source.blocks && !opened_.damaged) return false;
     const auto next = spool->index.blocks.lower_bound(source.next_block);
     if (next == spool->index.blocks.end()) break;
     const uint32_t number = next->first;
@@ -248,33 +203,23 @@ void Reading::TakeCheckpoint(const Source& source, frame::SpoolBlocks& out) {
 void Reading::TakeMessage(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message,
                           frame::SpoolBlocks& out) {
   const uint64_t tags = association.tags();
-  if (released_.HasMessage(tags, message.tsns.first) || given_messages_.HasMessage(tags, message.tsns.first)) return;
+  const sctp::Tsn first = message.tsns.first;
+  if (released_.HasMessage(tags, first) || committed_messages_.HasMessage(tags, first)) return;
+  if (given_messages_.HasMessage(tags, first)) return;
   if (!given_messages_.empty() && given_messages_.messages.front().tags != tags) given_messages_ = {};
   given_messages_.AddMessage(tags, message.tsns);
   BlockFor(association, /*is_message=*/true, out).messages.push_back(message);
   output_ += sctp::Charge(message.message.payload.size());
 }
 
-// Names the editions that were read, and not the spools: another machine's copy may have what these lack.
-bool Reading::Conclude(frame::SpoolBlocks& out) const {
+// Names the editions that were read, and not the spools: a machine that was given up may have what these lack.
+void Reading::Conclude(frame::SpoolBlocks& out) const {
   out.is_last = true;
-  for (const std::vector<Source>* sources : {&sources_, &skipped_}) {
-    for (const Source& source : *sources) {
-      const Spool* const spool = collection_.Find(source.id);
-      if (spool == nullptr && source.is_leftover) continue;
-      if (spool == nullptr || spool->serial != source.serial) return false;
-      if (spool->index.is_leftover()) continue;
-      out.spools.push_back(opened_.is_fork ? DigestOf(Mark::kForkRead, source.id) : spool->index.Edition());
-    }
+  out.spools = superseded_;
+  for (const Source& source : sources_) {
+    out.spools.push_back(opened_.is_fork ? DigestOf(Mark::kForkRead, source.id)
+                                         : collection_.Find(source.id)->index.Edition());
   }
-  return true;
-}
-
-bool Reading::IsDamaged() const {
-  return std::ranges::any_of(sources_, [&](const Source& source) {
-    const Spool* const spool = collection_.Find(source.id);
-    return spool != nullptr && spool->index.is_damaged();
-  });
 }
 
 }  // namespace hitless::spool

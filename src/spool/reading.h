@@ -1,34 +1,26 @@
 #pragma once
 
 #include "mailbox/fragment_joiner.h"
-#include "spool/collection.h"
 #include "spool/release_filter.h"
+#include "spool/selection.h"
 
 namespace hitless::spool {
 
-// One pass over all the spools that one lineage has left for one application. It merges them into one stream, with a
+// One pass over a Selection of spools. It merges them into one stream, with a
 // block of each in memory, and leaves out what has been released.
 //
 // Every spool has the same order: associations by their tags, then each one's checkpoint, its messages by TSN, and its
 // sends by number. Of equal items, the latest copy's is taken. Ahead of them all comes the table of the latest whole
 // copy, and then those of the partial copies since.
 //
-// If the copies' histories have forked, no single checkpoint accounts for all that was committed. Each earlier branch
-// then gets a reading of its own first, which has nothing but its checkpoints.
+// Version 2 could resume a WAL that had been put back. If the copies' histories have forked so, no single checkpoint
+// accounts for all that was committed. Each earlier branch then gets a reading of its own first, which has nothing but
+// its checkpoints.
 class Reading {
  public:
-  // `spools` are not empty. `accepted` is the last request that the reader itself saw accepted in their lineage.
-  Reading(Collection& collection, const mailbox::Releases& releases, std::vector<const Spool*> spools,
+  // `selection` is not empty. `accepted` is the last request that the reader itself saw accepted in their lineage.
+  Reading(Collection& collection, const mailbox::Releases& releases, const Selection& selection,
           RequestNumber accepted);
-
-  // Whether the latest of them stems from a snapshot that had not ended, and so has only each stream's newest messages.
-  static bool LacksOldest(std::span<const Spool* const> spools);
-  // Moreover, no other has got as far as the messages that it lacks.
-  static bool HasGap(std::span<const Spool* const> spools);
-  // Whether the latest of them has messages that would overtake some of a later copy's.
-  static bool HasHoles(std::span<const Spool* const> spools);
-  // The reader is told that something is missing, though all that is here can be read.
-  void ReportDamage() { opened_.damaged = true; }
 
   // The caller fills in the `reading` of both.
   const mailbox::frame::SpoolOpened& opened() const { return opened_; }
@@ -46,18 +38,16 @@ class Reading {
     uint32_t next_block = 1;
     std::optional<mailbox::SpoolBlock> block;  // nothing at its end
     size_t item = 0;
-    size_t blocks_on_other_disk = 0;  // when the reading began
+    size_t blocks = 0;  // that were sound when the reading began
     // Tables come from the highest rank down. Nothing, if a later copy has a whole one.
     std::optional<uint64_t> table_rank;
     // It may put back an entry that was released from the first table and changed by the next. So it comes in full.
     bool repeats_table = false;
-    // A leftover is removed once its messages are released, as they may be amid this reading. It then just ends.
-    bool is_leftover = false;
 
     Key key() const;
   };
 
-  void BeginMerge(std::span<const Spool* const> spools, RequestNumber accepted);
+  void BeginMerge(const Selection& selection, RequestNumber accepted);
   void RankTables();
   bool Wants(const Source& source, uint32_t number, const Index::Entry& entry) const;
   bool Fill(Source& source);  // false if the reading is broken
@@ -67,19 +57,20 @@ class Reading {
   void TakeCheckpoint(const Source& source, mailbox::frame::SpoolBlocks& out);
   void TakeMessage(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message,
                    mailbox::frame::SpoolBlocks& out);
-  bool Conclude(mailbox::frame::SpoolBlocks& out) const;
-  bool IsDamaged() const;
+  void Conclude(mailbox::frame::SpoolBlocks& out) const;
 
   Collection& collection_;
   Lineage lineage_;
   ReleaseFilter released_;
   mailbox::frame::SpoolOpened opened_;
-  std::vector<Source> sources_;  // the latest first
-  std::vector<Source> skipped_;  // behind an exact one
+  std::vector<Source> sources_;          // the latest first
+  std::vector<SpoolDigest> superseded_;  // A release of all names these too.
+  // What the latest copy's last commits have consumed.
+  mailbox::ReleasedNames committed_messages_;
   mailbox::FragmentJoiner joiner_;
   // What this pass has given.
-  mailbox::ReleasedNames given_messages_;  // of the present association
-  absl::flat_hash_set<SpoolDigest> given_sends_;
+  mailbox::ReleasedNames given_messages_;               // of the present association
+  absl::flat_hash_set<SpoolDigest> given_sends_;        // or committed
   std::pair<AssociationId, uint64_t> last_checkpoint_;  // the id and tags of its association
   size_t work_ = 0;                                     // bytes read for this answer
   size_t output_ = 0;

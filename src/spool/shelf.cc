@@ -1,20 +1,19 @@
 #include "spool/shelf.h"
 
+#include <fmt/core.h>
+
 namespace hitless::spool {
 namespace {
 
 namespace frame = mailbox::frame;
 
 constexpr size_t kCallersRemembered = 8;
+// A machine calls every second while it may be waited for.
+constexpr int kInspectionsPerHandIn = 3;
 
 std::optional<exchange::Message> DecodeMessage(ByteView bytes) {
   const std::optional<RawRecord> record = TakeRecord(bytes);
   return record ? DecodeRecordAs<exchange::Message>(*record) : std::nullopt;
-}
-
-// It was written only to pass releases on.
-bool IsSilent(const Index& index) {
-  return index.label.blocks == 0 && !index.shows_loss() && index.head->summary.checkpoint.empty();
 }
 
 // A spare's provisional spool would otherwise stay until its lineage ends, and then repeat what was consumed long ago.
@@ -54,7 +53,11 @@ void Shelf::On(const Keep& keep) {
 }
 
 void Shelf::On(const View& view) {
-  if (view.standing != view_.standing || view.living != view_.living) readers_.clear();
+  if (view.standing != view_.standing || view.living != view_.living) {
+    readers_.clear();
+    gathered_.clear();
+    handed_in_.clear();
+  }
   for (auto& [id, spool] : collection_.spools()) {
     if (view.living != view_.living) spool.pieces_passed_on = 0;
   }
@@ -63,11 +66,16 @@ void Shelf::On(const View& view) {
   view_ = view;
 }
 
-void Shelf::On(Released& released) { disposal_.OnReleases(std::move(released.releases)); }
+void Shelf::On(Released& released) {
+  releases_are_of_ = released.living;
+  disposal_.OnReleases(std::move(released.releases));
+}
 
 void Shelf::On(const Inspect&) {
   collection_.Inspect();
   fetcher_.Inspect();
+  for (auto& [machine, inspections] : handed_in_) --inspections;
+  std::erase_if(handed_in_, [](const auto& entry) { return entry.second == 0; });
   if (!fetcher_.is_fetching()) notices_.Give(view_.possible_owners);
   if (conversation_ == Conversation::kResting) conversation_ = Conversation::kDue;
 }
@@ -76,6 +84,10 @@ void Shelf::On(const Discard& discard) {
   if (collection_.Find(discard.id) == nullptr) return;
   collection_.Remove(discard.id, discard.permit, /*may_have_unread=*/false);
   log_.Write(Severity::kInfo, "spool_replaced", "A whole, later copy has replaced spool " + ToString(discard.id) + ".");
+}
+
+void Shelf::On(const GiveUp& order) {
+  for (const SpoolDigest mark : sealer_.MarksToGiveUp(view_, order.machine)) operators_marks_.insert(mark);
 }
 
 // The node has made sure that it comes from the owner.
@@ -87,12 +99,10 @@ void Shelf::On(const Request& request) {
 
 void Shelf::Serve(const Request& request, const frame::OpenSpool& open, Bytes& answer) {
   readers_.erase(request.application);
-  const auto offer = report_.offers.find(request.application);
-  if (offer == report_.offers.end() || offer->second != open.lineage)
+  const auto offer = report_.decisions.offers.find(request.application);
+  if (offer == report_.decisions.offers.end() || offer->second != open.lineage)
     return AppendRecord(answer, frame::SpoolGone{open.reading});
-  const std::vector<const Spool*> spools = SpoolsOf(request.application, open.lineage);
-  Reading reading(collection_, disposal_.releases(), spools, open.accepted);
-  if (report_.awaiting_mate.contains(request.application) && Reading::LacksOldest(spools)) reading.ReportDamage();
+  Reading reading(collection_, disposal_.releases(), sealer_.Select(request.application, offer->second), open.accepted);
   frame::SpoolOpened opened = reading.opened();
   opened.reading = open.reading;
   AppendRecord(answer, opened);
@@ -107,67 +117,58 @@ void Shelf::Serve(const Request& request, const frame::ReadSpool& read, Bytes& a
   }
   std::optional<frame::SpoolBlocks> blocks = reader->second.reading.Next();
   if (!blocks || blocks->is_last) readers_.erase(reader);
+  needs_review_ = needs_review_ || !blocks;
   if (!blocks) return AppendRecord(answer, frame::SpoolGone{read.reading});
   blocks->reading = read.reading;
   AppendRecord(answer, *blocks);
 }
 
-std::vector<const Spool*> Shelf::SpoolsOf(const std::string& application, const Lineage& lineage) const {
-  std::vector<const Spool*> spools;
-  for (const auto& [id, spool] : collection_.spools()) {
-    const Label& label = spool.index.label;
-    if (spool.IsDue(view_.living) && label.application == application && label.lineage == lineage)
-      spools.push_back(&spool);
-  }
-  return spools;
-}
-
-// Leftovers alone are worth a reading only if they make a message together.
-bool Shelf::HasSomethingToGive(const std::vector<const Spool*>& spools) {
-  if (!std::ranges::all_of(spools, [](const Spool* spool) { return spool->index.is_leftover(); })) return true;
-  if (spools.size() < 2) return false;
-  Reading trial(collection_, disposal_.releases(), spools, {});
-  std::optional<frame::SpoolBlocks> blocks = trial.Next();
-  while (blocks && blocks->blocks.empty() && !blocks->is_last) blocks = trial.Next();
-  return blocks && !blocks->blocks.empty();
-}
-
-// An application is offered its oldest lineage first. But first the log must have all
-// that it has released in any of them.
+// Nothing is decided before this machine has read all of its folder, and the log has all that those spools pass on.
 void Shelf::Review() {
   if (!std::exchange(needs_review_, false)) return;
   notices_.Withdraw();
   disposal_.Step();
-  report_.offers.clear();
-  report_.awaiting_mate.clear();
-  report_.proposals.clear();
+  NoteLateSpools();
+  report_.decisions = {};
   report_.releases_seen = disposal_.releases().settled();
-  if (view_.standing != Standing::kPrimary) return;
-  ProposeWhatTheLogLacks();
+  if (view_.standing != Standing::kPrimary || releases_are_of_ != view_.living) return;
+  if (ProposeWhatTheLogLacks() || !collection_.is_loaded()) return;
+  std::vector<Decisions::Release> marks = std::move(report_.decisions.releases);
+  report_.decisions = sealer_.Decide(view_, WhoHasHandedIn());
+  std::ranges::move(marks, std::back_inserter(report_.decisions.releases));
+}
 
-  std::map<std::pair<std::string, LineageRank>, Lineage> candidates;
-  std::set<std::string> held_up;
+void Shelf::NoteLateSpools() {
   for (const auto& [id, spool] : collection_.spools()) {
-    const Label& label = spool.index.label;
-    if (!spool.IsDue(view_.living)) continue;
-    candidates[{label.application, RankOf(label.lineage)}] = label.lineage;
-    if (spool.passed_on_to != view_.living) held_up.insert(label.application);
+    const Index& index = spool.index;
+    if (index.is_empty() || !disposal_.IsLate(index) || !announced_.insert(id).second) continue;
+    log_.Write(
+        Severity::kAlarm, "spool_late",
+        fmt::format("Spool {} of '{}' has come after its lineage was sealed, so no application is offered it. It "
+                    "may have messages that nobody has read: export it, and then remove it.",
+                    ToString(id), index.label.application));
   }
-  for (const auto& [key, lineage] : candidates) {
-    const std::string& application = key.first;
-    if (held_up.contains(application) || report_.offers.contains(application)) continue;
-    const std::vector<const Spool*> spools = SpoolsOf(application, lineage);
-    if (!HasSomethingToGive(spools)) continue;
-    report_.offers[application] = lineage;
-    const bool has_holes = Reading::HasHoles(spools);
-    const bool awaits_former_mate =
-        view_.custody.MayBeOnFormerHolder(lineage) && (has_holes || Reading::HasGap(spools));
-    if ((view_.lacks_mate && (has_holes || Reading::LacksOldest(spools))) || awaits_former_mate)
-      report_.awaiting_mate.insert(application);
+}
+
+// The mate's heartbeats say whether it has spools, so it need not call.
+Sealer::HandedIn Shelf::WhoHasHandedIn() {
+  if (std::exchange(losses_, collection_.losses()) != losses_) {
+    gathered_.clear();
+    handed_in_.clear();
   }
-  std::set<std::string> unread = std::move(held_up);
-  for (const auto& [application, lineage] : report_.offers) unread.insert(application);
-  if (!fetcher_.is_fetching()) disposal_.LimitLeftovers(view_.custody, unread);
+  Sealer::HandedIn machines;
+  for (const auto& [machine, inspections] : handed_in_) machines.insert(machine);
+  const Custody& custody = view_.custody;
+  if (const std::optional<uint64_t> digest = custody.mates_digest) {
+    if (digest == 0U || digest == Digest() || std::ranges::count(gathered_, *digest) > 0)
+      machines.insert(*custody.mate);
+  }
+  const auto may_yet_be_read = [&](const auto& entry) {
+    return entry.second.index.label.application.empty() && !collection_.IsGivenUp(entry.first);
+  };
+  if (std::ranges::none_of(collection_.spools(), may_yet_be_read))
+    machines.insert(view_.hands_in_as.begin(), view_.hands_in_as.end());
+  return machines;
 }
 
 // Proposes the next piece of the releases in its head that the log lacks, and with the last one the spool's mark.
@@ -179,29 +180,41 @@ void Shelf::PassOn(Spool& spool, SpoolDigest mark) {
         disposal_.FilterOf({.application = label.application, .lineage = pieces[next].lineage});
     mailbox::ReleasedNames news = known.NewAmong(pieces[next]);
     if (news.empty()) continue;
-    report_.proposals.push_back({label.application, std::move(news)});
+    report_.decisions.releases.push_back({label.application, std::move(news)});
     if (next + 1 < pieces.size()) return;
     break;
   }
-  report_.proposals.push_back({label.application, {.lineage = label.lineage, .spools = {mark}}});
+  report_.decisions.releases.push_back({label.application, {.lineage = label.lineage, .spools = {mark}}});
 }
 
-// For one spool at a time, since copies of a lineage pass on the same releases.
-void Shelf::ProposeWhatTheLogLacks() {
+// The releases of one spool at a time, since copies of a lineage pass on the same.
+bool Shelf::ProposeWhatTheLogLacks() {
   const mailbox::Releases& releases = disposal_.releases();
+  Decisions& decisions = report_.decisions;
+  mailbox::Seals seals = releases.seals();
   for (auto& [id, spool] : collection_.spools()) {
     const Index& index = spool.index;
-    if (!spool.IsDue(view_.living) || spool.passed_on_to == view_.living) continue;
-    const SpoolDigest mark = IsSilent(index) ? index.Edition() : DigestOf(Mark::kPassedOn, id);
-    if (!index.head || index.head->releases.empty() || HasMark(releases, index.label, mark)) {
+    if (!spool.IsDue(view_.living) || !index.head) continue;
+    for (const mailbox::Seal& seal : index.head->seals()) {
+      if (seals.IsNew(seal)) seals.Add(decisions.seals.emplace_back(seal));
+    }
+    const SpoolDigest mark = DigestOf(Mark::kPassedOn, id);
+    if (spool.passed_on_to == view_.living || index.head->releases.empty() || HasMark(releases, index.label, mark)) {
       spool.passed_on_to = view_.living;
-    } else if (report_.proposals.empty()) {
+    } else if (decisions.releases.empty()) {
       PassOn(spool, mark);
     }
   }
-  removals_.insert(collection_.removals().begin(), collection_.removals().end());
-  std::erase_if(removals_, [&](SpoolDigest edition) { return HasMark(releases, {}, edition); });
-  for (const SpoolDigest edition : removals_) report_.proposals.push_back({"", {.spools = {edition}}});
+  const bool lacks_some = !decisions.releases.empty() || !decisions.seals.empty();
+  for (const auto& [id, spool] : collection_.spools()) {
+    const Label& label = spool.index.label;
+    if (!lacks_some && spool.index.is_empty() && disposal_.IsLate(spool.index))
+      decisions.releases.push_back({label.application, {.lineage = label.lineage, .spools = {spool.index.Edition()}}});
+  }
+  operators_marks_.insert(collection_.removals().begin(), collection_.removals().end());
+  std::erase_if(operators_marks_, [&](SpoolDigest mark) { return HasMark(releases, {}, mark); });
+  for (const SpoolDigest mark : operators_marks_) decisions.releases.push_back({"", {.spools = {mark}}});
+  return lacks_some;
 }
 
 void Shelf::On(const Call& call) {
@@ -224,7 +237,7 @@ void Shelf::On(const Reply& reply) {
 
 exchange::Message Shelf::Introduce() const {
   exchange::Message message{
-      .standing = view_.standing, .digest = Digest(), .empty_copies = collection_.empty_copies().all()};
+      .standing = view_.standing, .digest = Digest(), .hands_in_as = view_.hands_in_as, .living = view_.living};
   for (const auto& [id, spool] : collection_.spools()) {
     const Index& index = spool.index;
     if (!spool.IsDue(view_.living)) continue;
@@ -238,12 +251,11 @@ exchange::Message Shelf::Introduce() const {
 }
 
 exchange::Message Shelf::Answer(exchange::Message heard) {
-  for (EmptyCopy& copy : heard.empty_copies) collection_.empty_copies().Add(std::move(copy));
   if (heard.piece) fetcher_.OnPiece(*std::move(heard.piece), view_.wal_room);
   for (const SpoolDigest edition : heard.finished) disposal_.OnFinished(edition);
   for (const SpoolDigest edition : heard.removed) {
     disposal_.OnFinished(edition);
-    if (view_.standing == Standing::kPrimary) removals_.insert(edition);
+    if (view_.standing == Standing::kPrimary) operators_marks_.insert(edition);
   }
   disposal_.Step();
 
@@ -262,10 +274,7 @@ exchange::Message Shelf::Answer(exchange::Message heard) {
   for (auto& [id, spool] : collection_.spools()) {
     if (heard.standing != Standing::kOutsider) spool.is_on_other_disk = on_their_disk.contains(spool.index.Edition());
   }
-  std::vector<uint64_t>& gathered = report_.gathered;
-  std::erase(gathered, heard.digest);
-  if (lacking.empty()) gathered.push_back(heard.digest);
-  if (gathered.size() > kCallersRemembered) gathered.erase(gathered.begin());
+  NoteCaller(heard, /*has_more=*/!lacking.empty());
 
   std::optional<exchange::Piece> piece = heard.want ? CutPiece(collection_, *heard.want) : std::nullopt;
   exchange::Message answer = Introduce();
@@ -273,6 +282,16 @@ exchange::Message Shelf::Answer(exchange::Message heard) {
   answer.want = fetcher_.Choose(lacking, view_.memory);
   answer.piece = std::move(piece);
   return answer;
+}
+
+void Shelf::NoteCaller(const exchange::Message& heard, bool has_more) {
+  std::erase(gathered_, heard.digest);
+  for (const MachineId& machine : heard.hands_in_as) handed_in_.erase(machine);
+  if (has_more) return;
+  gathered_.push_back(heard.digest);
+  if (gathered_.size() > kCallersRemembered) gathered_.erase(gathered_.begin());
+  if (heard.living && heard.living != view_.living) return;
+  for (const MachineId& machine : heard.hands_in_as) handed_in_[machine] = kInspectionsPerHandIn;
 }
 
 uint64_t Shelf::Digest() const {
@@ -296,7 +315,13 @@ void Shelf::ReportSpools(Report& report) const {
     report.lineages.emplace(application, spool.index.label.lineage.number());
     for (size_t piece = 0; spool.index.head && piece < spool.index.head->releases.size(); ++piece)
       report.lineages.emplace(application, spool.index.head->releases[piece].lineage.number());
-    if (!spool.is_finished && !spool.index.is_leftover()) report.spools.push_back(StatusOf(spool.index, spool.state()));
+    const Lineage& lineage = spool.index.label.lineage;
+    if (lineage == view_.living) report.withheld = lineage;
+    if (spool.is_finished) continue;
+    report.spools.push_back(StatusOf(spool.index, spool.state()));
+    report.spools.back().is_late = disposal_.IsLate(spool.index);
+    if (spool.index.is_whole() && disposal_.releases().seals().Find(lineage) == nullptr)
+      report.kept.push_back({application, {lineage, spool.index.head->offered()}});
   }
   for (const auto& [consignment, all] : is_copied) {
     if (all) report.copied.push_back(consignment);
@@ -305,23 +330,14 @@ void Shelf::ReportSpools(Report& report) const {
 
 Report Shelf::TakeReport() {
   Review();
-  // What a caller had was of no use before the damage was found. It may be now.
-  size_t unreadable = 0;
-  for (const auto& [id, spool] : collection_.spools()) {
-    if (!spool.draft) unreadable += spool.index.label.blocks - spool.index.blocks.size();
-  }
-  if (unreadable > std::exchange(unreadable_blocks_, unreadable)) report_.gathered.clear();
   Report report = std::exchange(report_, {.seen = report_.seen,
-                                          .gathered = report_.gathered,
-                                          .offers = report_.offers,
-                                          .awaiting_mate = report_.awaiting_mate,
+                                          .decisions = {report_.decisions.offers, report_.decisions.awaited},
                                           .releases_seen = report_.releases_seen});
   ReportSpools(report);
   report.incomplete = !collection_.is_loaded();
   report.has_files = collection_.has_files() || fetcher_.is_fetching();
   report.safe = collection_.TakeSafe();
   report.digest = Digest();
-  report.is_fetching = fetcher_.is_fetching();
   report.pieces_fetched = fetcher_.pieces();
   report.fetched_in_memory = fetcher_.bytes_in_memory();
 

@@ -4,6 +4,7 @@
 #include "spool/exchange.h"
 #include "spool/notices.h"
 #include "spool/reading.h"
+#include "spool/sealer.h"
 
 namespace hitless::spool {
 
@@ -40,18 +41,20 @@ class Shelf {
   void On(const Reply& reply);
   void On(const Inspect&);
   void On(const Discard& discard);
+  void On(const GiveUp& order);
 
   // Each appends the answer.
   void Serve(const Request& request, const mailbox::frame::OpenSpool& open, Bytes& answer);
   void Serve(const Request& request, const mailbox::frame::ReadSpool& read, Bytes& answer);
-  std::vector<const Spool*> SpoolsOf(const std::string& application, const Lineage& lineage) const;
-  bool HasSomethingToGive(const std::vector<const Spool*>& spools);
   void Review();
   void PassOn(Spool& spool, SpoolDigest mark);
-  void ProposeWhatTheLogLacks();
+  bool ProposeWhatTheLogLacks();  // true if it lacks something that a spool passes on
+  void NoteLateSpools();
+  Sealer::HandedIn WhoHasHandedIn();
 
   exchange::Message Introduce() const;
   exchange::Message Answer(exchange::Message heard);
+  void NoteCaller(const exchange::Message& heard, bool has_more);
   uint64_t Digest() const;
   void ReportSpools(Report& report) const;
 
@@ -60,10 +63,16 @@ class Shelf {
   Disposal disposal_;
   Fetcher fetcher_{collection_};
   Notices notices_{collection_, disposal_};
+  Sealer sealer_{collection_, disposal_};
   View view_;
+  std::optional<Lineage> releases_are_of_;
   std::map<std::string, Reader> readers_;  // by application
-  std::set<SpoolDigest> removals_;         // that a follower's operator has made, until the log has them
-  size_t unreadable_blocks_ = 0;
+  std::set<SpoolDigest> operators_marks_;  // of removals and of machines that are given up, until the log has them
+  std::set<SpoolId> announced_;            // as late
+  // What callers have had that this shelf did not lack. That holds only while it has lost nothing since.
+  std::vector<uint64_t> gathered_;      // their digests
+  std::map<MachineId, int> handed_in_;  // for how many more inspections that counts
+  uint64_t losses_ = 0;
   bool needs_review_ = false;  // The spools or the releases have changed.
   Conversation conversation_ = Conversation::kResting;
   std::optional<exchange::Message> next_call_;  // if it answers the last reply

@@ -21,6 +21,8 @@ struct Status {
   bool exact = false;
   bool provisional = false;
   bool damaged = false;
+  bool is_empty = false;  // It only says how far its copy had got, so no operator is told of it.
+  bool is_late = false;   // see Disposal::IsLate
   mailbox::SpoolCount unreleased;
   uint64_t file_size = 0;
   WalReach wal_synced;

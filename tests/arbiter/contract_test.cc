@@ -107,11 +107,11 @@ TEST_P(ArbiterTest, KeepsWhereEachEpochEnded) {
   EXPECT_EQ(Must(Client("pair")->Read()).record.value().epoch_ends.stamps, record.epoch_ends.stamps);
 }
 
-TEST_P(ArbiterTest, KeepsSinceWhenTheHoldersAreTheSame) {
+TEST_P(ArbiterTest, KeepsTheRoll) {
   pair::Record record = RecordOfEpoch(3);
-  record.same_holders.since = {2};
+  record.roll = {Roll({{{7, {2}, {5, 6}}, {{3}, uint64_t{1} << 40}, {{Side::kB}, {.name = "spare"}}, {{Side::kA}}}})};
   Must(TrySwap(*arbiter_, empty_, record));
-  EXPECT_EQ(Must(Client("pair")->Read()).record.value().same_holders.since, Epoch{2});
+  EXPECT_EQ(Must(Client("pair")->Read()).record.value().roll.known, record.roll.known);
 }
 
 TEST_P(ArbiterTest, WipedItHasANewIdentityAndRefusesTheOldOnesSwaps) {
@@ -216,6 +216,8 @@ TEST_P(ArbiterTest, TheLargestRecordFits) {
   record.holders.names = {std::string(64, 'c'), std::string(64, 'd')};
   record.former = {record.lineage, record.wal};
   record.epoch_ends.stamps.assign(pair::EpochEnds::kMostKept, {Epoch{100000}, UINT64_MAX});
+  const std::vector<MachineId> machines(4, {.name = std::string(64, 'e')});
+  record.roll = {Roll(std::vector<Roll::Entry>(16, {record.lineage, {{100000}, UINT64_MAX}, machines, machines}))};
   const auto arbiter = Must(Connect(config));
   EXPECT_EQ(Must(TrySwap(*arbiter, Must(arbiter->Read()), record)).record, record);
 }

@@ -31,14 +31,17 @@ class ManyReleases : public Spools {
   Bytes wal;
 };
 
-TEST_F(ManyReleases, HoldForALateCopyEvenAfterTheirOwnLineageHasEnded) {
+TEST_F(ManyReleases, HoldEvenAfterTheirOwnLineageHasEnded) {
   Release();
   const Bytes second = b().replica->log;
+  const sim::SpoolFolder unreleased = WithoutCursors(b().folder);
   Reboot(0);
   Reboot(1);
   a().Serve(now, {.cluster_id = 1, .first_epoch = {9}}, {9});
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  b().folder = unreleased;
+  b().more_to_come = true;
   for (int copy = 0; copy < 2; ++copy) b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
+  b().more_to_come = false;
   EXPECT_EQ(CountAsSuccessor(), kUpAndLastTwo);
   size_t items = 0;
   for (const Releases::Names& piece : a().replica->mailboxes.releases().Of("app")) items += piece->items.size();
@@ -66,7 +69,7 @@ class Forgetting : public ::testing::Test {
   void Release(uint32_t first, uint32_t last) {
     for (uint32_t lineage = first; lineage <= last; ++lineage) {
       for (int piece = 0; piece < 8; ++piece) ReleasePiece(lineage, ReleasedNames::kInPiece);
-      Forget();
+      if (lineage > 8) replica.Record(ReleasesForgotten{"app", Nth(lineage - 7)});
     }
   }
   void ReleasePiece(uint32_t lineage, size_t size) {
@@ -77,60 +80,10 @@ class Forgetting : public ::testing::Test {
     replica.Record(SpoolReleased{.sequence = sequence, .application = "app", .names = names});
     replica.Record(ReleasesSettled{sequence});
   }
-  void Forget() {
-    while (const auto chosen = spool::NextToForget(releases(), custody, held, Nth(1000))) {
-      replica.Record(chosen->fact);
-      if (!chosen->kept.empty()) Settle(chosen->kept);
-      warnings += chosen->may_be_needed ? 1 : 0;
-    }
-  }
   const Releases& releases() const { return replica.mailboxes.releases(); }
-  bool Remembers(uint32_t lineage) const { return !releases().Of("app", Nth(lineage)).empty(); }
 
   Replica replica;
-  spool::Custody custody{.has_fixed_holders = true, .memory = 10 * kMiB};
-  spool::LineagesOfApplications held;
-  int warnings = 0;
 };
-
-TEST_F(Forgetting, SparesWhatAnAbsentMateMayHoldThroughAnyNumberOfLaterLineages) {
-  Release(1, 30);
-  EXPECT_TRUE(Remembers(1));
-  EXPECT_TRUE(Remembers(30));
-  EXPECT_LE(releases().pieces().size(), 80U);
-  EXPECT_GT(warnings, 0);
-  custody.are_all_present = true;
-  custody.share_of_disk = 128 * kMiB;  // It has little room for what only a backup could need.
-  Forget();
-  EXPECT_FALSE(Remembers(1));
-}
-
-TEST_F(Forgetting, SparesWhatADisplacedMachineMayHoldAndWhatIsNotReadToItsEnd) {
-  custody = {.are_all_present = true, .same_holders_since = Nth(3), .memory = 10 * kMiB};
-  held = {{"app", Nth(4).number()}};
-  Release(1, 30);
-  for (const uint32_t lineage : {1, 2, 4, 30}) EXPECT_TRUE(Remembers(lineage)) << lineage;
-  for (const uint32_t lineage : {3, 5}) EXPECT_FALSE(Remembers(lineage)) << lineage;
-  EXPECT_EQ(warnings, 0);
-}
-
-TEST_F(Forgetting, SparesWhatABackupMayHoldWhileThereIsRoom) {
-  custody.are_all_present = true;
-  const SpoolDigest edition = spool::DigestOf(spool::Mark::kRead, {7});
-  Settle({.lineage = Nth(1), .messages = {{.tags = 3, .tsns = {{1}, {9}}}}, .spools = {edition}});
-  Release(1, 30);
-  const spool::Label label{.application = "app", .lineage = Nth(1)};
-  EXPECT_TRUE(spool::HasMark(releases(), label, edition)) << "a backup of its spool would be offered again";
-  EXPECT_TRUE(spool::ReleaseFilter(releases(), label).HasMessage(3, {5})) << "and one of its WAL would repeat messages";
-}
-
-TEST_F(Forgetting, SparesTheSendsThatABackupMayHold) {
-  custody.are_all_present = true;
-  Settle({.lineage = Nth(1), .items = {SpoolDigest{777}}});
-  Release(1, 8);
-  EXPECT_TRUE(spool::ReleaseFilter(releases(), {.application = "app", .lineage = Nth(1)}).HasItem({777}))
-      << "a backup of its WAL would repeat its sends";
-}
 
 TEST_F(Forgetting, SnapshotRestatesThePiecesOneAtATimeWhileTheyChange) {
   Release(1, 9);

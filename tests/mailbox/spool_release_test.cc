@@ -40,10 +40,7 @@ TEST_F(SpoolReleases, HoldsForACopyThatTurnsUpAfterTheFirstHasBeenRemoved) {
   ASSERT_THAT(b().folder.files, IsEmpty());
   Succeed();
   ComeBack(wal, /*exact=*/false);
-  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
-  EXPECT_THAT(Read(), IsEmpty());
-  Release();
-  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(application->Receive(), IsEmpty());
 }
 
 TEST_F(SpoolReleases, MachineThatWasAwayRemovesItsCopyUnread) {
@@ -60,10 +57,11 @@ TEST_F(SpoolReleases, MachineThatWasAwayRemovesItsCopyUnread) {
 TEST_F(SpoolReleases, IsPassedOnWhenItsOwnLineageEnds) {
   Release();
   const Bytes second = b().replica->log;
+  const sim::SpoolFolder unreleased = WithoutCursors(b().folder);
   Reboot(0);
   Reboot(1);
   a().Serve(now, kThird, kThird.first_epoch);
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  b().folder = unreleased;
   b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
   EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "two", "three", "unknown accepted"));
   Release();
@@ -251,8 +249,15 @@ TEST_F(SpoolCopies, TwoDamagedOnesMakeASoundOne) {
   RestartPrimaryWith(Damaged(sound, 'x'));
   RestartWith(Damaged(sound, 'z'));
   Run(2s);
-  EXPECT_EQ(a().folder.files, sound.files);
-  EXPECT_EQ(b().folder.files, sound.files);
+  const auto& [name, file] = *sound.files.begin();
+  EXPECT_EQ(a().folder.files[name], file);
+  EXPECT_EQ(b().folder.files[name], file);
+  Succeed();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_THAT(Read(), SizeIs(5));
+  Release();
+  Run(2s);
+  EXPECT_THAT(b().spools(), IsEmpty());
 }
 
 TEST_F(SpoolCopies, DamageThatAReadingFindsIsMendedBeforeLaterMessagesAreGiven) {
@@ -270,7 +275,7 @@ TEST_F(SpoolCopies, DamageThatAReadingFindsIsMendedBeforeLaterMessagesAreGiven) 
   EXPECT_TRUE(all == (Lines{"up 1", Text('x'), Text('y'), Text('z'), "unknown accepted"}));
 }
 
-TEST_F(SpoolCopies, ReleaseOfADamagedOneLeavesTheSoundOneToGiveTheRest) {
+TEST_F(SpoolCopies, ReleaseOfADamagedOneLeavesTheSoundOneToTheOperator) {
   ComeBack(wal, /*exact=*/true);
   machines[0].silent = true;
   RestartPrimaryWith(Damaged(b().folder, 'y'));
@@ -280,8 +285,9 @@ TEST_F(SpoolCopies, ReleaseOfADamagedOneLeavesTheSoundOneToGiveTheRest) {
   Release();
   machines[0].silent = false;
   Succeed();
-  application->Receive();
-  EXPECT_TRUE(Read() == (Lines{"up 1", Text('y')}));
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  ASSERT_THAT(b().spools(), SizeIs(1));
+  EXPECT_TRUE(b().spools().front().is_late && !b().spools().front().damaged);
 }
 
 TEST_F(SpoolCopies, NothingIsOfferedBesideAMateThatCouldNotReadReleases) {
@@ -294,9 +300,12 @@ TEST_F(SpoolCopies, NothingIsOfferedBesideAMateThatCouldNotReadReleases) {
 }
 
 TEST_F(SpoolCopies, OlderOneGivesWhatTheExactOneTurnsOutToLack) {
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
-  const sim::SpoolFolder older = b().folder;
-  SpoolOnPrimary(wal, /*exact=*/true);
+  sim::SpoolFolder older;
+  Together([&] {
+    b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+    older = b().folder;
+    SpoolOnPrimary(wal, /*exact=*/true);
+  });
   Succeed();
   application->Receive();
   FlipBitOf(b().folder, Text('y'));
@@ -359,9 +368,9 @@ TEST_F(SpoolCopies, OneWhoseMachineFallsSilentIsGivenUpThoughThePrimaryHasNoFile
   spool::Call call;
   AppendRecord(call.message, spool::exchange::Message{.spools = {{{.application = "app", .lineage = kFirst}}}});
   primary.Execute(call);
-  ASSERT_TRUE(primary.TakeReport().is_fetching);
+  ASSERT_TRUE(primary.TakeReport().has_files);
   for (int seconds = 0; seconds < 10 && primary.TakeReport().has_files; ++seconds) primary.Execute(spool::Inspect{});
-  EXPECT_FALSE(primary.TakeReport().is_fetching);
+  EXPECT_FALSE(primary.TakeReport().has_files);
 }
 
 // The standby's copy has a commit that the WAL, which was put back and resumed, has forgotten with its message.
@@ -410,6 +419,10 @@ TEST_F(Spools, ReaderThatReleasesEachBatchIsToldOfDamageAtTheEnd) {
   Succeed();
   ASSERT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
   FlipBitOf(b().folder, "yyyyyyyy");
+  while (!Read(1).empty()) Release();
+  ASSERT_EQ(status, Status::kNoSpool);  // It breaks off, since another copy might have the rest.
+  Run(600ms);
+  ASSERT_THAT(application->Receive(), ElementsAre("spooled 'state' late damaged"));
   while (!Read(1).empty()) Release();
   EXPECT_EQ(status, Status::kSpoolDamaged);
   EXPECT_THAT(names, SizeIs(2));

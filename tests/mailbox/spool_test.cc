@@ -175,17 +175,6 @@ TEST_F(Spools, AssociationComesWithItsCheckpointFromTheLatestCopy) {
   EXPECT_THAT(a().folder.files, IsEmpty());
 }
 
-TEST_F(TwoSpools, OneThatTurnsUpLaterIsFlaggedAndRepeatsNothing) {
-  b().Spool(now, kFirst, {1}, filling, /*exact=*/false);
-  Run(600ms);
-  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three"));
-  Release();
-  ComeBack(stale, /*exact=*/false);
-  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
-}
-
 // As a WAL that was put back leaves them.
 class SplitSpools : public Spools {
  protected:
@@ -208,17 +197,6 @@ class SplitSpools : public Spools {
       AppendRecord(copy, sctp::Fact{sctp::ChunkHeld{id, cumulative + part.ahead, chunk}});
     }
     return copy;
-  }
-  // Of the message "ab". Returns the copy that has the other half.
-  Bytes ReleaseTheFirstHalfAlone() {
-    const Bytes first = CopyWith({{2, "a", true}});
-    Bytes second = CopyWith({{3, "b", false, true}});
-    Lose();
-    ComeBack(first, /*exact=*/false);
-    application->Receive();
-    Read();
-    Release();
-    return second;
   }
   void SpoolBoth(const std::vector<Part>& of_a, const std::vector<Part>& of_b) {
     const Bytes first = CopyWith(of_a), second = CopyWith(of_b);
@@ -256,244 +234,6 @@ TEST_F(SplitSpools, FragmentsThatMakeNoMessageAreReleasedUnseen) {
   EXPECT_THAT(b().spools(), IsEmpty());
   Run(2s);
   EXPECT_THAT(application->Receive(), IsEmpty());
-}
-
-TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatComesLate) {
-  const Bytes second = ReleaseTheFirstHalfAlone();
-  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-  Run(600ms);
-  application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
-}
-
-TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatASuccessorReads) {
-  const Bytes second = ReleaseTheFirstHalfAlone();
-  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-  Succeed();
-  application->Receive();
-  EXPECT_THAT(Read(), Contains("ab"));
-}
-
-TEST_F(SplitSpools, LeftoverOutlastsARestartAndIsReadOnlyBesideAnotherSpool) {
-  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
-  Lose();
-  ComeBack(first, /*exact=*/false);
-  application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "whole"));
-  Release();
-  RestartWith(sim::SpoolFolder(a().folder));
-  Succeed();
-  EXPECT_THAT(application->Receive(), IsEmpty());
-  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-  Run(600ms);
-  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
-  Release();
-  EXPECT_THAT(a().folder.files, IsEmpty());
-  EXPECT_THAT(b().folder.files, IsEmpty());
-}
-
-TEST_F(SplitSpools, ReadingOutlastsALeftoverThatItsOwnReleaseRemoves) {
-  constexpr size_t kLater = 60;  // More than the library fetches ahead.
-  std::vector<Part> parts{{3, "b", false, true}};
-  for (uint64_t ahead = 4; ahead < 4 + kLater; ++ahead) parts.push_back({ahead, std::string(60'000, 'x'), true, true});
-  const std::array copies{CopyWith({{2, "a", true}}), CopyWith(parts)};
-  Lose();
-  b().custody.has_fixed_holders = true;
-  SpoolOnPrimary(copies[0], /*exact=*/false);
-  application->Receive();
-  Read();
-  Release();
-  SpoolOnPrimary(copies[1], /*exact=*/false);
-  application->Receive();
-  ASSERT_THAT(Read(2), ElementsAre("up 1", "ab"));
-  Release();
-  EXPECT_EQ(Read().size(), kLater);
-  ASSERT_EQ(status, Status::kEndOfSpool);
-  Release();
-  EXPECT_THAT(b().folder.files, IsEmpty());
-}
-
-TEST_F(SplitSpools, LeftoverKeepsFragmentsOfAnySize) {
-  std::vector<Part> firsts;
-  std::vector<Part> seconds;
-  for (uint64_t ahead = 2; ahead < 202; ahead += 2) {
-    firsts.push_back({ahead, std::string(60'000, 'a'), true});
-    seconds.push_back({ahead + 1, "b", false, true});
-  }
-  const std::array copies{CopyWith(firsts), CopyWith(seconds)};
-  Lose();
-  for (const Bytes& copy : copies) {
-    SpoolOnPrimary(copy, /*exact=*/false);
-    application->Receive();
-    Read();
-    Release();
-  }
-  EXPECT_EQ(names.size(), firsts.size());
-}
-
-TEST_F(SplitSpools, LeftoversOfAnyNumberStayWhileAMachineIsAway) {
-  const Bytes half = CopyWith({{2, "a", true}});
-  Lose();
-  Reboot(0);
-  constexpr size_t kCopies = 12;
-  for (size_t copy = 0; copy < kCopies; ++copy) {
-    SpoolOnPrimary(half, /*exact=*/false);
-    application->Receive();
-    Read();
-    Release();
-  }
-  EXPECT_THAT(b().folder.files, SizeIs(2 * kCopies));  // with their cursors
-  b().custody = {.are_all_present = true, .has_fixed_holders = true};
-  Run(3s);
-  EXPECT_THAT(b().folder.files, SizeIs(2 * 8));
-  EXPECT_TRUE(a().folder.files == b().folder.files);
-}
-
-TEST_F(SplitSpools, LeftoverHasTheCursorByWhichVersion1KnowsOneOnBothMachines) {
-  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}});
-  Lose();
-  ComeBack(first, /*exact=*/false);
-  application->Receive();
-  Read();
-  Release();
-  Run(3s);
-  for (sim::SpoolFolder* const folder : {&a().folder, &b().folder}) {
-    ASSERT_EQ(folder->files.size(), 2);
-    const spool::SpoolId id = spool::IdOfFile(folder->files.rbegin()->first).value();
-    const spool::Index index = spool::ReadIndex(*folder, id);
-    ASSERT_TRUE(index.is_leftover());
-    constexpr size_t kPrefixSize = 16;
-    const Bytes file = folder->Read(spool::CursorName(id), kPrefixSize, kKiB).value();
-    spool::Cursor cursor;
-    Decoder{file}(cursor);
-    EXPECT_GT(cursor.before.block, index.label.blocks);
-  }
-}
-
-// The process dies before it has acted on the release.
-TEST_F(SplitSpools, LeftoverThatWasNotCutDownRepeatsNothing) {
-  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
-  Lose();
-  SpoolOnPrimary(first, /*exact=*/false);
-  const sim::SpoolFolder before = b().folder;
-  application->Receive();
-  Read();
-  Release();
-  RestartPrimaryWith(before);
-  Succeed();
-  SpoolOnPrimary(second, /*exact=*/false);
-  application->Receive();
-  EXPECT_THAT(Read(), ::testing::AllOf(Contains("ab"), ::testing::Not(Contains("whole"))));
-}
-
-TEST_F(SplitSpools, LeftoverThatTheDiskFailsToCutDownIsKeptAndRepeatsNothing) {
-  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
-  Lose();
-  SpoolOnPrimary(first, /*exact=*/false);
-  sim::SpoolFolder before = b().folder;
-  application->Receive();
-  Read();
-  Release();
-  before.full = true;
-  RestartPrimaryWith(before);
-  Succeed();
-  EXPECT_THAT(application->Receive(), IsEmpty());
-  SpoolOnPrimary(second, /*exact=*/false);
-  application->Receive();
-  EXPECT_THAT(Read(), ::testing::AllOf(Contains("ab"), ::testing::Not(Contains("whole"))));
-  Release();
-  EXPECT_THAT(b().folder.files, IsEmpty());
-}
-
-class SplitSpoolsOnABadDisk : public SplitSpools {
- protected:
-  Lines ReadTheRestAfterARelease(bool sim::SpoolFolder::*fault) {
-    const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
-    Lose();
-    SpoolOnPrimary(first, /*exact=*/false);
-    application->Receive();
-    Read();
-    b().folder.*fault = true;
-    Release();
-    b().folder.*fault = false;
-    Run(2s);
-    Succeed();
-    b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-    Run(600ms);
-    application->Receive();
-    return Read();
-  }
-};
-
-TEST_F(SplitSpoolsOnABadDisk, FragmentsOutlastAReleaseThatCannotReadThem) {
-  EXPECT_THAT(ReadTheRestAfterARelease(&sim::SpoolFolder::unreadable), Contains("ab"));
-}
-
-TEST_F(SplitSpoolsOnABadDisk, FragmentsOutlastAReleaseThatCannotWriteThem) {
-  EXPECT_THAT(ReadTheRestAfterARelease(&sim::SpoolFolder::full), Contains("ab"));
-}
-
-TEST_F(SplitSpoolsOnABadDisk, FileIsCutDownOnceTheDiskHasRoom) {
-  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}});
-  Lose();
-  SpoolOnPrimary(first, /*exact=*/false);
-  const size_t whole = SizeOfFrames(b().folder.files.begin()->second);
-  application->Receive();
-  Read();
-  b().folder.full = true;
-  Release();
-  b().folder.full = false;
-  Run(3s);
-  ASSERT_THAT(b().folder.files, SizeIs(2));  // with its cursor
-  EXPECT_LT(SizeOfFrames(b().folder.files.rbegin()->second), whole);
-}
-
-TEST_F(SplitSpools, LeftoversOfTwoMachinesThatWereAwayInTurnAreJoined) {
-  const Bytes second = ReleaseTheFirstHalfAlone();
-  machines[0].silent = true;
-  RestartPrimaryWith({});
-  Succeed();
-  SpoolOnPrimary(second, /*exact=*/false);
-  application->Receive();
-  EXPECT_THAT(Read(), ::testing::Not(Contains("ab")));
-  Release();
-  machines[0].silent = false;
-  Run(5s);
-  application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
-  Release();
-  EXPECT_THAT(a().folder.files, IsEmpty());
-  EXPECT_THAT(b().folder.files, IsEmpty());
-}
-
-TEST_F(SplitSpools, LeftoversAreLimited) {
-  const Bytes copy = CopyWith({{2, "a", true}});
-  Lose();
-  Reboot(0);
-  b().custody = {.are_all_present = true, .has_fixed_holders = true};
-  for (int spools = 0; spools < 10; ++spools) {
-    a().Spool(now, kFirst, {1}, copy, /*exact=*/false);
-    Run(600ms);
-    application->Receive();
-    Read();
-    Release();
-  }
-  Run(2s);
-  EXPECT_THAT(a().folder.files, SizeIs(2 * 8));  // each with its cursor
-  EXPECT_EQ(a().folder.files, b().folder.files);
-}
-
-TEST_F(SplitSpools, MessageThatASpoolHadWholeIsNotJoinedAgainFromLaterOnes) {
-  const std::vector<Part> beginning{{2, "a", true}}, end{{3, "b", false, true}};
-  const Bytes late = CopyWith(end);
-  SpoolBoth(beginning, {beginning[0], end[0]});
-  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
-  Release();
-  b().Spool(now, kFirst, {1}, late, /*exact=*/false);
-  Run(600ms);
-  application->Receive();
-  EXPECT_THAT(Read(), IsEmpty());
 }
 
 TEST_F(SplitSpools, FragmentsAreNotReleasedBeforeTheirMessage) {
@@ -682,8 +422,10 @@ TEST_F(Spools, LateSpoolGivesWhatAReleaseHasPassedUnreadInAnother) {
 TEST_F(Spools, ReleaseCoversTheLastMessageOfItsBatchInBothSpools) {
   const Bytes wal = Strand({"one", "two"});
   Lose();
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
-  ComeBack(wal, /*exact=*/false);
+  Together([&] {
+    b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+    ComeBack(wal, /*exact=*/false);
+  });
   application->Receive();
   ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
   Release();
@@ -830,6 +572,9 @@ TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
   DropParity(b().folder.files.begin()->second);
   b().folder.files.begin()->second.back() ^= 1;
   application->Receive();
+  EXPECT_THAT(Read(), IsEmpty());  // It breaks off, since another copy might have the rest.
+  Run(600ms);
+  application->Receive();
   Read();
   ASSERT_EQ(status, Status::kSpoolDamaged);
   Release();
@@ -838,21 +583,20 @@ TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
   EXPECT_THAT(b().spools(), IsEmpty());
 }
 
-TEST_F(Spools, OneThatIsRemovedUnderItsReaderIsGoneAndNotDamaged) {
+TEST_F(Spools, FileThatGoesMissingUnderItsReaderIsToldAsDamage) {
   const Bytes wal = Strand({"one"});
   Lose();
   SpoolOnPrimary(wal, /*exact=*/true);
   application->Receive();
-  ASSERT_EQ(spool::RemoveFiles(b().folder, b().spools().at(0).id, *PermitRemoval(proof::OwnersWord{true})),
-            std::nullopt);
+  b().folder.files.clear();
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kNoSpool);
   Run(2s);
+  EXPECT_THAT(application->Receive(), Contains(::testing::EndsWith("damaged")));
+  EXPECT_THAT(Read(), IsEmpty());
+  EXPECT_EQ(status, Status::kSpoolDamaged);
+  Release();
   EXPECT_THAT(b().spools(), IsEmpty());
-  application->Receive();
-  Run(2s);
-  EXPECT_THAT(application->Receive(), IsEmpty());
-  EXPECT_THAT(b().alarms, IsEmpty());
 }
 
 TEST_F(Spools, ErrorThatPassesIsNoDamageWhileReadingOrAtTheStart) {
@@ -906,9 +650,12 @@ TEST_F(Spools, SecondCopyStaysUntilTheExactOneHasBeenRead) {
   Strand({"one", "two"});
   const Bytes wal = Strand(Lines(30, std::string(70'000, 'x')));
   Lose();
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
-  const std::string second = b().folder.files.begin()->first;
-  SpoolOnPrimary(wal, /*exact=*/true);
+  std::string second;
+  Together([&] {
+    b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+    second = b().folder.files.begin()->first;
+    SpoolOnPrimary(wal, /*exact=*/true);
+  });
   Succeed();
   application->Receive();
   ASSERT_TRUE(application->core.spool_is_last_state());
@@ -936,18 +683,8 @@ TEST_F(Spools, IsOpenedOnceThoughTwoEndpointsLeadToItsMachine) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
 }
 
-TEST_F(TwoSpools, OneThatNeverComesDoesNotHoldUpTheOtherForEver) {
-  b().more_to_come = true;
-  Run(frame::kRoleInterval);
-  ComeBack(filling, /*exact=*/false);
-  Run(28s);
-  EXPECT_THAT(application->Receive(), IsEmpty());
-  Run(2s);
-  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
-}
-
-// A copy cannot know whether its successor had its last commit: journal/limits.md.
-TEST_F(Spools, InexactOneHasItsLastCheckpointAndAlsoTheMessagesThatThisCovers) {
+// No other copy has gone on without that commit.
+TEST_F(Spools, LatestOneHasItsLastCheckpointAndNotTheMessagesThatThisCovers) {
   Strand({"one"});
   Run();
   application->Receive();
@@ -958,11 +695,10 @@ TEST_F(Spools, InexactOneHasItsLastCheckpointAndAlsoTheMessagesThatThisCovers) {
   Succeed();
   ComeBack(copy, /*exact=*/false);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "unknown accepted"));
 }
 
-// The copy is the same if the successor lacked that commit, and then nobody has acted on the message.
-TEST_F(Spools, InexactOneHasACheckpointThatOnlyItsSuccessorAcceptedAndTheMessagesToo) {
+TEST_F(Spools, LatestOneRepeatsNothingOfACommitThatOnlyItsSuccessorAccepted) {
   Strand({"one"});
   Run();
   application->Receive();
@@ -979,16 +715,18 @@ TEST_F(Spools, InexactOneHasACheckpointThatOnlyItsSuccessorAcceptedAndTheMessage
   Succeed();
   ComeBack(copy, /*exact=*/false);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
-  EXPECT_THAT(Read(), Contains("one"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "unknown accepted"));
 }
 
 TEST_F(Spools, OneThatTheOperatorRemovesIsNoLongerOffered) {
   const Bytes wal = Strand({"one"});
   Lose();
   SpoolOnPrimary(wal, /*exact=*/true);
-  b().folder.files.clear();
-  Run(1s);
+  const SpoolDigest edition = spool::ReadIndex(b().folder, b().spools().at(0).id).Edition();
+  b().folder.files = {{spool::RemovalName(edition), {}}};
+  Run(3s);
   EXPECT_THAT(b().spools(), IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
 TEST_F(Spools, AnotherApplicationIsNotOfferedIt) {

@@ -33,6 +33,12 @@ inline void FlipBitOf(sim::SpoolFolder& folder, std::string_view text) {
   }
 }
 
+// As a machine has it that has heard of no release.
+inline sim::SpoolFolder WithoutCursors(sim::SpoolFolder folder) {
+  std::erase_if(folder.files, [](const auto& file) { return file.first.ends_with(".cursor"); });
+  return folder;
+}
+
 // `a` serves the lineage that ends, and `b` the next.
 class Spools : public Lineages {
  protected:
@@ -57,6 +63,14 @@ class Spools : public Lineages {
   void ComeBack(const Bytes& log, bool exact) {
     Reboot(0);
     a().Spool(now, kFirst, {1}, log, exact);
+    Run(600ms);
+  }
+  // Nothing is sealed before `spool` has handed every copy in.
+  void Together(const std::function<void()>& spool) {
+    b().more_to_come = true;
+    Run(frame::kRoleInterval);
+    spool();
+    b().more_to_come = false;
     Run(600ms);
   }
   void RestartWith(const sim::SpoolFolder& folder) {

@@ -213,8 +213,10 @@ TEST_F(SpooledTables, IsTheLatestCopysAndComesAgainOnlyAsFarAsItIsNotReleased) {
   Write(Delete(id, "999"));
   const Bytes latest = a().replica->log;
   Lose();
-  b().Spool(now, kFirst, {1}, older, /*exact=*/false);
-  ComeBack(latest, /*exact=*/false);
+  Together([&] {
+    b().Spool(now, kFirst, {1}, older, /*exact=*/false);
+    ComeBack(latest, /*exact=*/false);
+  });
   Copy all = ReadTable(1);
   Release();
   Copy rest = ReadTable();
@@ -248,8 +250,10 @@ TEST_F(SpooledTables, PartialCopyAddsToTheWholeOneBeforeIt) {
   partial.Record(a().replica->mailboxes.FindTable("app")->Prepare("app", {}, later.packed()));
   ApplyTo(written, later);
   Lose();
-  b().Spool(now, kFirst, {2}, partial.log, /*exact=*/false, /*is_partial=*/true);
-  ComeBack(whole, /*exact=*/false);
+  Together([&] {
+    b().Spool(now, kFirst, {2}, partial.log, /*exact=*/false, /*is_partial=*/true);
+    ComeBack(whole, /*exact=*/false);
+  });
   EXPECT_EQ(ReadTable(), written);
 }
 

@@ -22,6 +22,8 @@ _TROUBLES = {
     "HitlessWalFailed": {"a hitless_wal_failures_total": later(0, 1, for_seconds=20)},
     "HitlessWalGivenUp": {"a hitless_wal_give_ups_total": later(0, 1, for_seconds=20)},
     "HitlessSpoolFailed": {'a hitless_spools.*"in-memory"': later(0, 1)},
+    "HitlessSpoolAwaitsMachine": {'a hitless_spools_wait_for.*machine="b"': later(0, 1)},
+    "HitlessSpoolLate": {"a hitless_spools_late": later(0, 1)},
     "HitlessSpoolWaiting": {'b hitless_spools.*"on-disk"': later(0, 1)},
     "HitlessUnfenced": {"b hitless_fenced": steady(0)},
     "HitlessExposedAssociations": {"a hitless_exposed_associations": steady(3)},

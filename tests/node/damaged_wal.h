@@ -66,7 +66,7 @@ class DamagedWal {
     if (copy.mailboxes->Find("echo") == nullptr) return;
     copies.push_back(copy);
     const spool::Extract extract(copy, "echo");
-    is_told |= extract.head().has_lost_some() && !extract.empty();
+    is_told |= extract.head().has_lost_some();
     if (extract.head().is_salvaged) checkpoint = extract.head().summary.checkpoint;
     for (uint32_t number = 1; number <= extract.blocks(); ++number) {
       const mailbox::SpoolBlock block = extract.Block(number);

@@ -21,7 +21,7 @@ mailbox::frame::SpoolBlocks ReadTogether(std::vector<spool::Copy> copies) {
   for (const auto& [id, spool] : collection.spools()) {
     if (spool.index.label.application == "echo") spools.push_back(&spool);
   }
-  return spool::Reading(collection, {}, spools, {}).Next().value();
+  return spool::Reading(collection, {}, spool::Selection(spools), {}).Next().value();
 }
 
 TEST(BadBlockInTheWal, IsToldOnlyIfNoOtherCopyHasGotPastIt) {

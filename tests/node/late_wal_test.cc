@@ -137,7 +137,7 @@ TEST_F(LateWal, OfASuccessorWritesFirstTheCheckpointsAndReleasesThatNoDiskHas) {
   const mailbox::Selection selection{.checkpoints = {{id, checkpoint}}};
   pair.FromApplication(Side::kA,
                        mailbox::frame::Commit{.first = {1}, .through = {consumed + 1}, .selection = selection});
-  pair.OnSpoolReport(Side::kA, {.has_files = true, .proposals = {{.application = "echo"}}});
+  pair.OnSpoolReport(Side::kA, {.has_files = true, .decisions = {.releases = {{.application = "echo"}}}});
   pair.RunFor(50ms);
   TakeOver();
   MendDiskOfB();

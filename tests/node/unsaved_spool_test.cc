@@ -26,7 +26,7 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
     pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
     RunFor(1s);
     pair.paused = Side::kB;
-    RunFor(1s);
+    RunFor(500ms);  // Too short for the record to note a position that B lacks.
     pair.Kill(Side::kA);
     pair.wal(Side::kA).clear();
     pair.paused.reset();
@@ -105,13 +105,7 @@ TEST_F(UnsavedSpool, MayBeOnAnyDiskUntilItsFolderHasBeenRead) {
   ExpectProtected(true);
 }
 
-// The parameter says whether the standby's disk is small.
-class UnsavedSpoolAndDisk : public UnsavedSpool, public testing::WithParamInterface<bool> {};
-
-INSTANTIATE_TEST_SUITE_P(Small, UnsavedSpoolAndDisk, testing::Bool());
-
-TEST_P(UnsavedSpoolAndDisk, MayBeOnAnAbsentMateSoEveryReleaseIsKeptUntilThatIsBack) {
-  if (GetParam()) pair.file_system_sizes[Index(Side::kB)] = pair.disk_size = 128 * kMiB;
+TEST_F(UnsavedSpool, MayBeOnAnyMachineSoEveryReleaseIsKeptWhileItsLineageHasNoSeal) {
   pair.Form();
   RunFor(100ms);
   pair.paused = Side::kB;
@@ -121,14 +115,13 @@ TEST_P(UnsavedSpoolAndDisk, MayBeOnAnAbsentMateSoEveryReleaseIsKeptUntilThatIsBa
   for (uint32_t lineage = 0; lineage < kLineages; ++lineage) {
     const mailbox::ReleasedNames names{.lineage = {lineage},
                                        .items = std::vector<spool::SpoolDigest>(mailbox::ReleasedNames::kInPiece)};
-    pair.OnSpoolReport(Side::kA, {.proposals = {{"echo", names}}, .releases_seen = lineage});
+    pair.OnSpoolReport(Side::kA, {.decisions = {.releases = {{"echo", names}}}, .releases_seen = lineage});
     pair.RunFor(20ms);
   }
   EXPECT_EQ(releases(Side::kA).pieces().size(), kLineages);
   pair.paused.reset();
   RunFor(5s);
-  for (const Side side : kSides)
-    EXPECT_EQ(releases(side).pieces().size(), GetParam() ? 39U : kLineages) << "39 are 5 MiB";
+  for (const Side side : kSides) EXPECT_EQ(releases(side).pieces().size(), kLineages);
 }
 
 TEST_F(UnsavedSpool, OfWhichNothingIsLeftIsToldOnlyIfTheMateHasNoCopy) {

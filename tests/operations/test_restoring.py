@@ -23,7 +23,6 @@ def _lose_standby(operator):
     return primary, standby
 
 
-@pytest.mark.xfail(shows="a dropped message is back")
 def test_an_older_copy_brings_back_nothing_of_a_queue_that_was_emptied(make_site):
     _drop_one_between_two_failures(Operator(make_site()), kept=set())
 
@@ -38,7 +37,8 @@ def _drop_one_between_two_failures(operator, kept):
     operator.mailbox("drop", "--name", "dropped", node=primary)
     operator.cut_power(primary)
     operator.boot("a", "b")
-    eventually(lambda: len(operator.spools("a")) == 1 + bool(kept))
+    operator.await_protection()
+    eventually(lambda: len(operator.spools("a")) == (2 if kept else 0))
     assert {each["name"] for each in _export(operator)} == kept, "a dropped message is back"
 
 
@@ -52,7 +52,8 @@ def test_a_late_copy_exports_no_message_that_was_released(make_site):
     operator.make_wait("unread")
     operator.cut_power("a")
     site.b.start()
-    eventually(lambda: site.b.status().get("spools"), 40)
+    eventually(lambda: site.b.status().get("spools") and site.b.status()["spools_wait_for"] == ["a"], 40)
+    operator.run("spool", "give-up", "a", node="b")
     reader = site.office.start("hitless-echo", "echo", "site/application/echo.key", "203.0.113.2:7411")
     eventually(lambda: not operator.spools("b"), 40)
     reader.kill()

@@ -51,7 +51,8 @@ add_test(NAME sim.keeps_workers_through_several_faults COMMAND hitless-sim --cla
 add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spares --seeds 150 --reach
          "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
 add_test(NAME sim.delivers_spools_through_faults COMMAND hitless-sim --class spools --seeds 200 --reach
-         "application: release" "spool: piece fetched" "spool: releases passed on" "spool: call from a spare")
+         "application: release" "spool: piece fetched" "spool: releases passed on" "spool: call from a spare"
+         "spool: waits for a machine")
 # A displaced node spools an ended lineage too, and then returns to the live one.
 add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --settings varied --seed 2210146319 --seeds 250
          --reach "event: spool_replaced")
@@ -122,20 +123,14 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 
 # Each of these has one known seed. If a change of the core makes that pass, see whether the trace still has its history.
 add_test(NAME sim.known_bug_deaf_standby COMMAND hitless-sim --class cuts --settings varied --mid-upgrade --seed 2703302763 --known-bug " stalled for ")
-add_test(NAME sim.known_bug_spool_waits_with_spares COMMAND hitless-sim --class spares --settings varied --mid-upgrade --seed 2703160224
-         --known-bug "a spool has not been released")
 add_test(NAME sim.known_bug_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --mid-upgrade --seed 2707081292
          --known-bug "a sound pair says that")
-add_test(NAME sim.known_bug_late_rejection COMMAND hitless-sim --class walls --shards --settings varied --mid-upgrade --seed 2704017398
-         --known-bug "ended by ABORT, which nobody asked for")
 add_test(NAME sim.known_bug_deaf_standby_ends_a_call COMMAND hitless-sim --class cuts --settings varied --mid-upgrade --seed 2704354927
          --known-bug "ended by timeout, which nobody asked for")
 add_test(NAME sim.known_bug_power_cut_in_a_storm COMMAND hitless-sim --class storms --settings varied --mid-upgrade --seed 2707097556
          --known-bug "ended by timeout, which nobody asked for")
 add_test(NAME sim.known_bug_lone_primary_withholds COMMAND hitless-sim --class bare --settings varied --mid-upgrade --seed 2704242039
          --known-bug "the last machine does not serve")
-add_test(NAME sim.known_bug_spare_waits_for_a_side COMMAND hitless-sim --class spares --settings varied --mid-upgrade --seed 2704227911
-         --known-bug "the pair has not regained its redundancy")
 add_test(NAME sim.known_bug_half_open_association COMMAND hitless-sim --class churn --settings varied --mid-upgrade --seed 4924
          --known-bug "says that it is protected, 2 s into the fault")
 

@@ -43,8 +43,8 @@ void SpoolFaults::PowerOffFor(Machine& machine, Duration length) {
   MendAfter(length, [this, &machine] { site_.Start(machine); });
 }
 
-// The standby has a stale copy and begins the next lineage. The primary brings the last copy before, while or after the
-// first is read.
+// The standby has a stale copy and begins the next lineage. The primary brings the last copy before or after
+// the applications read again.
 void SpoolFaults::EndLineage() {
   Await(5s, [&] { return site_.IsProtected(); });
   Machine* const primary = site_.primary();
@@ -54,7 +54,12 @@ void SpoolFaults::EndLineage() {
   Wait(100ms, 1s);
   const Duration alone = run_.dice.Between(100ms, 1s);
   PowerOffFor(site_.MateOf(*primary), alone + run_.dice.Spread(1ms, 100ms));
-  run_.Until(run_.now() + alone);
+  // What is committed now is in the primary's copy alone.
+  const bool reads_alone = run_.dice.Percent(60);
+  for (Application* application : applications) application->SetReading(reads_alone);
+  run_.Until(run_.now() + alone * 3 / 4);
+  for (Application* application : applications) application->SetReading(false);
+  run_.Until(run_.now() + alone / 4);
   const Duration cold_start = site_.plan.config.pair.cold_start_after;
   PowerOffFor(*primary, cold_start + run_.dice.Between(500ms, 3s));
   MendAfter(cold_start + run_.dice.Between(0ms, 2s), [applications] {

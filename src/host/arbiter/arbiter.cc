@@ -81,6 +81,7 @@ class JsonArbiter : public Arbiter {
       // The history has no use for these, and a datagram little room.
       named.record.former.reset();
       named.record.epoch_ends = {};
+      named.record.roll = {};
       const uint32_t ordinal = record.epoch.value - std::exchange(named.record.skipped, {}).in_all;
       swap.history = {static_cast<uint32_t>(ordinal % kEpochsKept), ToJson(named)};
     }

@@ -48,6 +48,45 @@ void PutLineage(Json& parent, const Lineage& lineage) {
 Json WalToJson(const pair::WalMark& mark) { return {{"id", mark.id}, {"position", mark.position}}; }
 pair::WalMark WalFromJson(const Json& json) { return {json.at("id"), json.at("position")}; }
 
+// A side's own machine goes by the name of its node.
+Json MachinesToJson(const std::vector<MachineId>& ids, const Machines& machines) {
+  Json list = Json::array();
+  for (const MachineId& id : ids)
+    list.push_back(id.name.empty() ? Json{{"node", machines[Index(id.side)].name}} : Json{{"spare", id.name}});
+  return list;
+}
+
+std::vector<MachineId> MachinesFromJson(const Json& list, const Machines& machines) {
+  std::vector<MachineId> ids;
+  for (const Json& each : list)
+    ids.push_back(
+        MachineId::Of(each.value("node", "") == machines[1].name ? Side::kB : Side::kA, each.value("spare", "")));
+  return ids;
+}
+
+Json RollToJson(const Roll& roll, const Machines& machines) {
+  Json list = Json::array();
+  for (const Roll::Entry& entry : roll.entries()) {
+    list.push_back({{"epoch", entry.reached.epoch.value},
+                    {"position", entry.reached.index},
+                    {"last", MachinesToJson(entry.last, machines)},
+                    {"earlier", MachinesToJson(entry.earlier, machines)}});
+    PutLineage(list.back(), entry.lineage);
+  }
+  return list;
+}
+
+Roll RollFromJson(const Json& list, const Machines& machines) {
+  std::vector<Roll::Entry> entries;
+  for (const Json& each : list) {
+    entries.push_back({.lineage = LineageFromJson(each),
+                       .reached = {{each.at("epoch")}, each.at("position")},
+                       .last = MachinesFromJson(each.at("last"), machines),
+                       .earlier = MachinesFromJson(each.at("earlier"), machines)});
+  }
+  return Roll(std::move(entries));
+}
+
 NamedRecord Decode(const Json& json) {
   NamedRecord named;
   for (size_t side = 0; side < named.machines.size(); ++side) {
@@ -72,7 +111,7 @@ NamedRecord Decode(const Json& json) {
   }
   record.holders.vacant = json.value("vacant", false);
   record.knocked = json.value("knocked", false);
-  record.same_holders.since = {json.value("same_holders_since", uint32_t{0})};
+  record.roll = {RollFromJson(json.value("roll", Json::array()), named.machines)};
   record.skipped = {json.value("skipped", uint32_t{0}), json.value("skipped_in_all", uint32_t{0})};
   for (const Json& end : json.value("epoch_ends", Json::array()))
     record.epoch_ends.stamps.push_back({Epoch{end.at(0).get<uint32_t>()}, end.at(1).get<uint64_t>()});
@@ -106,7 +145,7 @@ std::string ToJson(const NamedRecord& named) {
   if (!key_name.empty()) json["key"] = key_name;
   if (record.holders.vacant) json["vacant"] = true;
   if (record.knocked) json["knocked"] = true;
-  if (record.same_holders.since != Epoch{}) json["same_holders_since"] = record.same_holders.since.value;
+  if (!record.roll.known.entries().empty()) json["roll"] = RollToJson(record.roll.known, machines);
   if (record.skipped.before_lineage != 0) json["skipped"] = record.skipped.before_lineage;
   if (record.skipped.in_all != 0) json["skipped_in_all"] = record.skipped.in_all;
   for (const pair::LogStamp& end : record.epoch_ends.stamps)

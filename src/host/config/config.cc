@@ -144,6 +144,7 @@ void ReadMachines(Section& file, Config& config) {
       config.node.sctp.subnets.push_back(service);
     }
     const Machine& machine = machines[side];
+    config.node.node_names[side] = machine.name;
     for (size_t i = 0; i < std::min(machine.service.size(), machine.public_addresses.size()); ++i) {
       config.node.sctp.public_addresses.emplace_back(machine.service[i].address, machine.public_addresses[i]);
     }

@@ -164,9 +164,19 @@ void AddSpools(std::span<const spool::Status> spools, Scrape& scrape) {
   }
   scrape.Gauge("spools_damaged", "Spools of which some part cannot be read",
                std::ranges::count(spools, true, &spool::Status::damaged));
+  scrape.Gauge("spools_late", "Spools that came after their lineage was sealed, and are offered to nobody",
+               std::ranges::count(spools, true, &spool::Status::is_late));
   uint64_t messages = 0;
   for (const spool::Status& spool : spools) messages += spool.unreleased.messages + spool.unreleased.sends;
   scrape.Gauge("spooled_messages", "Messages and sends in those spools", messages);
+}
+
+void AddAwaitedMachines(const Report& report, Scrape& scrape) {
+  std::map<std::string, bool> is_awaited;
+  for (const Machine& machine : report.machines) is_awaited[machine.name] = false;
+  for (const std::string& name : report.status.spools_wait_for) is_awaited[name] = true;
+  for (const auto& [name, awaited] : is_awaited)
+    scrape.Gauge("spools_wait_for", "Whether no spool is offered without that machine", awaited, {{"machine", name}});
 }
 
 void AddCensus(const Census& census, Scrape& scrape) {
@@ -242,6 +252,7 @@ std::string MetricsText(const Report& report, const std::optional<Census>& censu
   AddLoad(report.status, scrape);
   AddRetainedReads(report, scrape);
   AddSpools(report.status.spools, scrape);
+  AddAwaitedMachines(report, scrape);
   if (census) AddCensus(*census, scrape);
   if (census) AddPeers(peers, *census, report.status, scrape);
   AddStrangers(report.status, scrape);

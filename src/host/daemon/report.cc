@@ -188,6 +188,7 @@ std::string Report::ToJson(bool for_earlier_command) const {
       {"replication_lag_bytes", status.replication_lag_bytes},
       {"applications", Applications(status)},
       {"spools", Spools(status)},
+      {"spools_wait_for", status.spools_wait_for},
       {"spool_only_in_memory", status.spool_only_in_memory},
       {"load",
        {{"spare_percent", status.role == node::Role::kPrimary ? Json(std::round(100 * spare_capacity())) : Json()},

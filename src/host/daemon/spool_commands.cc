@@ -39,4 +39,14 @@ AdminReply ListReleases(Daemon& daemon, const AdminRequest& request) {
   return {.body = {encoded.begin(), encoded.end()}, .content_type = "application/octet-stream"};
 }
 
+AdminReply GiveUpMachine(Daemon& daemon, const AdminRequest& request) {
+  const auto body = nlohmann::json::parse(request.body, nullptr, /*allow_exceptions=*/false);
+  if (!body.contains("machine") || !body["machine"].is_string())
+    return AdminReply::Error(400, "`machine` must be a name");
+  const auto refusal = daemon.OnLoop(
+      [&daemon, machine = body["machine"].get<std::string>()] { return daemon.gateway().node().GiveUp(machine); });
+  if (!refusal) return AdminReply::Error(503, "the gateway's loop does not respond");
+  return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
+}
+
 }  // namespace hitless::host

@@ -187,6 +187,7 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
                     {answer.id, answer.reading.ok() ? std::optional(*answer.reading) : std::nullopt});
       if (answer.reading.ok()) {
         arbiters.Enlist(answer, self);
+        dispatch_.OnReading(answer.pair, *answer.reading);
         if (answer.pair == 0) maintenance.OnReading(arbiters.first(), *answer.reading);
         const std::lock_guard lock(mutex_);
         spools_.OnReading(repertoire_.pairs()[answer.pair].pair, *answer.reading);

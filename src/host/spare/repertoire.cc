@@ -102,6 +102,12 @@ Seat Repertoire::SeatAt(pair::Spare::Place place) const {
           .own_pair = has_own_side_ && pairs_[place.pair].pair == pairs_.front().pair};
 }
 
+std::vector<MachineId> Repertoire::NamesIn(size_t pair) const {
+  std::vector<MachineId> names = {{.name = name_}};
+  if (has_own_side_ && pairs_[pair].pair == pairs_.front().pair) names.push_back({pairs_.front().node.pair.side});
+  return names;
+}
+
 std::filesystem::path Repertoire::StateDirOf(size_t pair) const {
   const Config& config = pairs_[pair];
   const bool is_own = has_own_side_ && config.pair == pairs_.front().pair;
@@ -125,6 +131,7 @@ std::vector<Config> Repertoire::PairsAsTheyAre() const {
 absl::StatusOr<Config> Repertoire::ConfigFor(pair::Spare::Place place) const {
   absl::StatusOr<Config> config = ReadAgain(place.pair);
   if (!config.ok()) return config.status();
+  config->node.other_names = NamesIn(place.pair);
   return Seated(*std::move(config), SeatAt(place));
 }
 

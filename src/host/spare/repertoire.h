@@ -26,6 +26,7 @@ class Repertoire {
   // From the file as it is now, for a gateway to run with.
   absl::StatusOr<Config> ConfigFor(pair::Spare::Place place) const;
   Seat SeatAt(pair::Spare::Place place) const;
+  std::vector<MachineId> NamesIn(size_t pair) const;    // under which this machine may have held either side
   std::filesystem::path StateDirOf(size_t pair) const;  // on this machine, whichever side it serves
   // The configuration under which the spare answers for itself, at the machine's own address.
   Config AdminConfig() const { return AdminConfig(pairs_.front()); }

@@ -35,7 +35,7 @@ size_t UnservedSpools::CountIn(const std::filesystem::path& folder, const std::s
     if (!id) return false;
     const spool::Index head = spool::ReadHead(spools, *id);
     const bool lives_on = living != living_.end() && living->second == head.label.lineage;
-    return !head.is_leftover() && !head.is_spent() && !(head.label.provisional && lives_on);
+    return !head.is_empty() && !head.is_spent() && !(head.label.provisional && lives_on);
   });
 }
 

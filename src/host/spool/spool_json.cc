@@ -15,6 +15,7 @@ nlohmann::ordered_json SpoolToJson(const spool::Status& spool) {
           {"exact", spool.exact},
           {"provisional", spool.provisional},
           {"damaged", spool.damaged},
+          {"late", spool.is_late},
           {"messages", spool.unreleased.messages},
           {"sends", spool.unreleased.sends},
           {"file_size", spool.file_size}};

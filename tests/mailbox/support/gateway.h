@@ -35,6 +35,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
   // Hands the state in `log` to the shelf.
   void Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact, bool is_partial = false);
+  void GiveUp(const MachineId& machine) { coordinator_.Pass(spool::GiveUp{machine}); }
   void Withdraw(Instant now);
 
   bool serving() const { return engine_.has_value(); }
@@ -55,22 +56,26 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   std::optional<Lineage> former;  // likewise
   sim::SpoolFolder folder;
   bool more_to_come = false;  // it claims to have a copy that is not spooled yet
-  bool lacks_mate = false;
+  // Whichever is primary is side B in it. One without it waits only for a mate that it reaches, or while either claims
+  // to have more.
+  std::optional<Roll> roll;
+  uint64_t spooled_index = 0;  // that the next copy has reached. Zero, as in a spool of version 2.0.0.
   bool has_old_mate = false;
   uint64_t wal_room = 0;
   uint64_t most_fetched_in_memory = 0;
-  spool::Custody custody;
   std::vector<KeptLineage> kept;              // as it tells every application
   std::vector<std::string> awaited_machines;  // likewise
   // The other machine, while the two can reach each other.
   Gateway* mate = nullptr;
   bool cut_off = false;  // from its mate and the arbiter
   std::vector<std::string> alarms;
-  const std::vector<spool::Status>& spools() const { return report_.spools; }
+  std::vector<spool::Status> spools() const;
+  const std::set<MachineId>& awaited() const { return coordinator_.awaited(); }
   ByteView replicated() const { return ByteView(replica->log).first(replicated_); }
 
  private:
   void TendSpools(Instant now);
+  spool::Custody CustodyNow() const;
   void RunShelf();
   void Load(Instant now, Lineage lineage, ByteView log);
 

@@ -6,6 +6,7 @@
 #include "check/association_book.h"
 #include "check/custody.h"
 #include "check/table_book.h"
+#include "mailbox/spool_contents.h"
 
 namespace hitless::sim {
 
@@ -91,6 +92,9 @@ class Ledger : public Witness {
   Reading OnSpooled(const client::Spooled& spooled, Instant owner_since);
   void OnReadFromSpool(Reading& reading, const client::Event& event);
   void OnEndOfSpool(const Reading& reading);
+  // The operator has exported a spool that came after its seal.
+  void OnExported(ByteView checkpoint);
+  void OnExported(const mailbox::SpoolBlock& block);
   // The instance has dealt with the letter, unless it hears that the release has failed.
   void OnReleased(uint32_t letter) { ++entries_[letter].releases; }
   void OnReleaseFailed(uint32_t letter) { --entries_[letter].releases; }

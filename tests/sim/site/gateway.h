@@ -26,6 +26,9 @@ class Gateway final : public Program, private node::Environment {
   void AcceptSpoolCall(Bytes message, std::function<void(Bytes)> reply);
   void AskForSwitchover();
   void AskForHandBack();
+  void AskToGiveUp(const std::string& machine) {
+    Post(Source::kOperator, [this, machine] { node_->GiveUp(machine); });
+  }
   void AskForTrials();
   void Reload(const sctp::Config& config, pair::Digests digests);
   void AskToStop();

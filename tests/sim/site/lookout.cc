@@ -15,16 +15,21 @@ Lookout::Lookout(Machine& machine)
 }
 
 void Lookout::OfferSpools() {
-  if (!alive() || machine_.disk.spools.files.empty()) return;
-  spool_thread_.Push(spool::View{.calls = true});
-  spool_thread_.Push(spool::Inspect{});
+  if (!alive()) return;
+  if (may_be_awaited_ || !machine_.disk.spools.files.empty()) {
+    spool_thread_.Push(spool::View{.calls = true, .hands_in_as = machine_.config.other_names});
+    spool_thread_.Push(spool::Inspect{});
+  }
   run_.After(1s, [this] { OfferSpools(); });
 }
 
 Instant Lookout::Turn() {
   while (const auto asked = spare_.PollRequest(machine_.now())) {
     machine_.around.arbiter.Ask(machine_.place, asked->request, [this](const pair::ArbiterReply& reply) {
-      Post(Source::kArbiter, [this, reply] { spare_.OnReply(machine_.now(), 0, reply); });
+      Post(Source::kArbiter, [this, reply] {
+        spare_.OnReply(machine_.now(), 0, reply);
+        if (reply.reading) may_be_awaited_ = reply.reading->MayAwait(machine_.config.other_names);
+      });
     });
   }
   if (!spare_.place()) return machine_.clock.Global(spare_.deadline());

@@ -24,6 +24,7 @@ class Lookout final : public Program {
   Machine& machine_;
   SpoolThread spool_thread_{machine_, [](const spool::Report&) {}};
   pair::Spare spare_;
+  bool may_be_awaited_ = false;
 };
 
 }  // namespace hitless::sim

@@ -24,7 +24,11 @@ Machine::Machine(Surroundings surroundings, Place place, node::Config config, Lo
       disk(around.run, {[this](uint64_t ticket) { gateway()->OnWalSynced(ticket); },
                         [this](uint64_t segment) { gateway()->OnWalFailed(segment); }}),
       fenced_(fenced),
-      has_side_(place != Place::kMachineC) {}
+      has_side_(place != Place::kMachineC) {
+  for (const Side side : kSides) {
+    if (this->config.pair.has_spares()) this->config.other_names.push_back(MachineId::Of(side, NameAs(side)));
+  }
+}
 
 Machine::~Machine() = default;
 

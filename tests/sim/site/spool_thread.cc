@@ -37,7 +37,9 @@ void SpoolThread::WorkLater() {
       });
     }
     if (std::exchange(pieces_fetched_, report.pieces_fetched) < pieces_fetched_) run_.Count("spool: piece fetched");
-    if (!report.proposals.empty()) run_.Count("spool: releases passed on");
+    if (!report.decisions.releases.empty()) run_.Count("spool: releases passed on");
+    if (!report.decisions.seals.empty()) run_.Count("spool: seal");
+    if (!report.decisions.awaited.empty()) run_.Count("spool: waits for a machine");
     for (const spool::Report::Answer& answer : report.answers) {
       ByteView bytes = answer.bytes;
       const auto opened = DecodeRecordAs<mailbox::frame::SpoolOpened>(TakeRecord(bytes).value());

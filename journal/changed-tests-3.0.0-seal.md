@@ -1,0 +1,26 @@
+# Tests that the seal has changed
+
+An ended lineage's spools are now sealed before they are read. So no test can demand any longer that a spool is offered after a timer, or that a copy which comes later is offered.
+The new demands are in `tests/mailbox/seal_test.cc`, whose cases are named `Sealing.*` below.
+
+| test | it demanded | it demands now, and why that is as strict |
+| --- | --- | --- |
+| `PartialSpool.WaitsForTheMachineThatHasTheOlderMessages`, `PartialSpoolBesideASpare.StillWaits` | A partial copy waits for the machine with the older messages. | The same, as `Sealing.PartialCopyWaitsForTheMachineThatHasTheOlderMessages` and `ShortCopyWaitsForFormerHoldersToo`. |
+| `PartialSpool.IsOfferedAsDamagedIfThatMachineStaysAway`, `TwoSpools.OneThatNeverComesDoesNotHoldUpTheOtherForEver`, `LastSpoolWithAHole.IsNotCalledDamagedAfterTheWait` | An offer after ten minutes, or 30 s. | No offer after a day (`StaleCopyWaitsForTheLastPrimaryHoweverLong`), and an offer once the operator gives the machine up. The timers caused repeats. |
+| `PartialSpoolBesideASpare.SaysDamagedAtOnceIfNoMachineCanHaveTheRest`, `KnownBugIsOfferedOnceTheFormerHolderIsBackWithNothing` | Damage is told once nobody can have the rest. The second failed. | The same, as `PartialCopyIsDamagedOnceThatMachineIsBackWithNothing`, which passes. |
+| `Spools.WithAMessageBehindAHoleWaits...`, `KnownBugFetchedWithAHoleWaitsForAFormerHolder` | A stale copy with a hole waits. The second failed. | Every stale copy waits, with or without a hole, fetched or not. |
+| `LastSpoolWithAHole.KnownBugDoesNotWaitForAStaleMate`, `sim.known_bug_spool_waits_with_spares` | They failed. | The first passes as `LonePrimarysCopyWaitsForNoStaleMateEvenWithAHole`. The class `spares` still fails any seed whose spool is not released. |
+| `TwoSpools.OneThatTurnsUpLaterIsFlaggedAndRepeatsNothing`, `SpoolCopies.ReleaseOfADamagedOneLeavesTheSoundOneToGiveTheRest` | A copy that comes after the reading gives the rest, out of order. | The reading waits for that copy. If its machine was given up, it is kept whole and announced (`MachineThatWasGivenUpReturns...`, `...LeavesTheSoundOneToTheOperator`). |
+| Twelve cases of `SplitSpools` on leftovers and late spools, and the three of `SplitSpoolsOnABadDisk` | Fragments outlast a release, for a spool that comes later. | Deleted with the leftovers: no spool is offered later. The four cases that join the fragments of copies that are read together are unchanged. |
+| `Spools.InexactOneHasItsLastCheckpointAndAlsoTheMessagesThatThisCovers`, `InexactOneHasACheckpointThatOnlyItsSuccessorAccepted...` | The messages of the last commit come again. | They do not. `CommitThatOnlyADeposedPrimaryHad...` still demands them where a successor lacked the commit. |
+| `Spools.OneThatIsRemovedUnderItsReaderIsGoneAndNotDamaged`, `OneThatTheOperatorRemovesIsNoLongerOffered` | A file that vanishes is gone in silence. | It is told as damage, unless the operator's command has removed it. |
+| `Spools.DamagedOneIsSetAsideAndNotDeleted`, `ReaderThatReleasesEachBatchIsToldOfDamageAtTheEnd` | A reading goes on past damage that it finds. | It breaks off once, since another copy might have the rest. The same messages and the same notice follow. |
+| `SpoolCopies.TwoDamagedOnesMakeASoundOne` | Both folders equal the sound one. | Both have the sound file, and the application reads it undamaged. A folder may also hold the notice from the time when the damage seemed final. |
+| `SpoolReleases.HoldsForACopyThatTurnsUpAfterTheFirstHasBeenRemoved` | That copy is offered, and is empty. | It is not offered. |
+| `SpoolReleases.IsPassedOnWhenItsOwnLineageEnds`, `ManyReleases.HoldForALateCopyEvenAfter...` | Releases hold for a new spool of the same messages. | They hold for the sealed file, without its cursor. The assertions are the same. |
+| Two cases of `SpooledTables`, `SecondCopyStaysUntilTheExactOneHasBeenRead`, `OlderOneGivesWhatTheExactOneTurnsOutToLack`, `ReleaseCoversTheLastMessageOfItsBatchInBothSpools` | | The same assertions. Both copies are handed in before the seal. |
+| Four cases of `Forgetting`, `UnsavedSpoolAndDisk.MayBeOnAnAbsentMate...` | Names are forgotten by size, and kept for absent machines and backups. | Names are kept without limit until a seal stands for them: `MayBeOnAnyMachineSoEveryReleaseIsKept...`, `StaleCopyThatReturnsAfterTheReleaseIsRemovedUnread`. |
+| `UnsavedSpool`, its fixture | The primary went on alone for 1 s before its disk was wiped. | For 0.5 s. After 1 s the record notes a position that is lost, so the spool is rightly damaged, which is not these tests' subject. |
+| `ArbiterTest.KeepsSinceWhenTheHoldersAreTheSame` | A field that is gone. | The roll, which replaces it. `TheLargestRecordFits` has the largest roll. |
+| `test_restoring.py`: `..._of_a_queue_that_was_emptied`, `..._a_late_copy_exports_no_message_that_was_released` | The first failed. In the second the stale spool was read at once. | The first passes, and no spool is left. In the second the operator first gives the machine up. Both verdicts are the same. |
+| the simulator | | Stricter. The application also reads while the primary is alone. While the disks are intact and no machine was given up, nothing comes from a spool whose commit or release was confirmed, and no spool is damaged. Otherwise a message in a late spool counts as delivered once the operator has exported it. |

@@ -1,0 +1,298 @@
+#include "spool/sealer.h"
+
+#include "spool/notices.h"
+
+namespace hitless::spool {
+namespace {
+
+using Copies = std::vector<const Spool*>;
+using mailbox::Seal;
+
+SpoolDigest MarkOfGivingUp(const Lineage& lineage, const MachineId& machine) {
+  Bytes encoded;
+  Encoder{encoded}(lineage, machine);
+  return DigestOf(Mark::kGivenUp, {Crc64(encoded)});
+}
+
+Copies CopiesFor(const std::string& application, const Copies& copies) {
+  Copies own;
+  std::ranges::copy_if(copies, std::back_inserter(own),
+                       [&](const Spool* spool) { return spool->index.label.application == application; });
+  return own;
+}
+
+// How far that application's spools must reach. A whole copy has one for each application that it lists, and another
+// application has no messages in it.
+LogStamp ReachOwedTo(const std::string& application, const Copies& copies, LogStamp position) {
+  LogStamp owed;
+  for (const Spool* spool : copies) {
+    const Head& head = HeadOf(*spool);
+    if (!spool->index.is_whole()) continue;
+    if (head.origin && std::ranges::count(head.origin->applications, application) > 0) {
+      owed = std::max(owed, spool->index.stamp());
+    } else if (spool->index.label.application != application && (head.index == 0 || spool->index.stamp() >= position)) {
+      position = {};
+    }
+  }
+  return std::max(owed, position);
+}
+
+// Whom the latest whole copy, and any part of a later one, names. Nobody if that is not known.
+std::set<MachineId> KeepersOf(const Copies& copies) {
+  LogStamp latest;
+  for (const Spool* spool : copies) {
+    if (spool->index.is_whole()) latest = std::max(latest, spool->index.stamp());
+  }
+  std::set<MachineId> keepers;
+  bool is_known = false;
+  for (const Spool* spool : copies) {
+    const std::optional<Origin>& origin = HeadOf(*spool).origin;
+    if (!origin || origin->keepers.empty() || spool->index.stamp() < latest) continue;
+    keepers.insert(origin->keepers.begin(), origin->keepers.end());
+    is_known = is_known || spool->index.is_whole();
+  }
+  return is_known ? keepers : std::set<MachineId>();
+}
+
+// Every machine that may have any copy of that lineage, or have fetched one in a later lineage.
+std::set<MachineId> AnyHolderOf(const Lineage& lineage, const Custody& custody, bool is_sealed) {
+  std::set<MachineId> machines;
+  if (!custody.mate) return machines;
+  const bool is_on_roll = custody.roll.Find(lineage) != nullptr;
+  if (!is_on_roll) machines = {{Side::kA}, {Side::kB}};
+  if (!is_on_roll || custody.hears_mate) machines.insert(*custody.mate);
+  for (const Roll::Entry& entry : custody.roll.entries()) {
+    if (entry.lineage != lineage && !(is_sealed && RankOf(entry.lineage) > RankOf(lineage))) continue;
+    machines.insert(entry.last.begin(), entry.last.end());
+    machines.insert(entry.earlier.begin(), entry.earlier.end());
+  }
+  return machines;
+}
+
+std::set<MachineId> WhoMayBeLater(const Lineage& lineage, const Copies& copies, const Custody& custody, bool is_whole) {
+  if (!custody.mate) return {};
+  std::set<MachineId> machines = KeepersOf(copies);
+  if (machines.empty() || !is_whole) machines.merge(AnyHolderOf(lineage, custody, /*is_sealed=*/false));
+  if (const Roll::Entry* const entry = custody.roll.Find(lineage)) {
+    machines.insert(entry->last.begin(), entry->last.end());
+  } else {
+    machines.insert(*custody.mate);
+  }
+  return machines;
+}
+
+std::set<std::string> ApplicationsOf(const Copies& copies) {
+  std::set<std::string> applications;
+  for (const Spool* spool : copies) {
+    applications.insert(spool->index.label.application);
+    if (const auto& origin = HeadOf(*spool).origin)
+      applications.insert(origin->applications.begin(), origin->applications.end());
+  }
+  return applications;
+}
+
+bool Lacks(const Selection& selection, const Seal::Share& share) {
+  return selection.given.empty() || selection.is_damaged || !selection.Reaches(share.reach);
+}
+
+Seal::Share ShareOf(const std::string& application, const Selection& selection) {
+  Seal::Share share{.application = application,
+                    .read = static_cast<uint32_t>(selection.given.size()),
+                    .is_empty = selection.IsEmpty()};
+  for (const Copies* spools : {&selection.given, &selection.superseded}) {
+    for (const Spool* spool : *spools) share.spools.push_back(spool->id());
+  }
+  if (selection.whole == nullptr) return share;
+  share.reach = selection.reach;
+  if (!selection.is_damaged) share.offered = HeadOf(*selection.whole).offered();
+  return share;
+}
+
+// Only copies of one branch, with their indexes, say what another copy can have.
+void NoteWhatItCovers(const Copies& copies, Seal& seal) {
+  for (const Spool* spool : copies) {
+    if (!spool->index.is_whole() || spool->index.stamp() <= seal.covers || HeadOf(*spool).index == 0) continue;
+    seal.covers = spool->index.stamp();
+    seal.branch = HeadOf(*spool).branch;
+  }
+  for (const Spool* spool : copies) {
+    if (seal.covers == LogStamp{} || (spool->index.head && HeadOf(*spool).branch != seal.branch)) {
+      seal.covers = {};
+      return;
+    }
+    seal.covers = std::max(seal.covers, spool->index.stamp());
+  }
+}
+
+}  // namespace
+
+// The oldest first.
+std::vector<Lineage> Sealer::Unreleased(const View& view) const {
+  const mailbox::Seals& seals = disposal_.releases().seals();
+  std::vector<Lineage> lineages;
+  const auto add = [&](const Lineage& lineage) {
+    const Seal* const seal = seals.Find(lineage);
+    if (lineage != view.living && (seal == nullptr || !seal->is_released) && std::ranges::count(lineages, lineage) == 0)
+      lineages.push_back(lineage);
+  };
+  for (const Seal& seal : seals.all()) add(seal.lineage);
+  for (const Roll::Entry& entry : view.custody.roll.entries()) add(entry.lineage);
+  for (const auto& [id, spool] : collection_.spools()) {
+    if (spool.IsDue(view.living)) add(spool.index.label.lineage);
+  }
+  std::ranges::stable_sort(lineages, {}, RankOf);
+  return lineages;
+}
+
+std::vector<SpoolDigest> Sealer::MarksToGiveUp(const View& view, const MachineId& machine) const {
+  std::vector<SpoolDigest> marks;
+  for (const Lineage& lineage : Unreleased(view)) marks.push_back(MarkOfGivingUp(lineage, machine));
+  return marks;
+}
+
+std::vector<const Spool*> Sealer::SpoolsOf(const std::string& application, const Lineage& lineage) const {
+  const Seal* const seal = disposal_.releases().seals().Find(lineage);
+  Copies spools;
+  for (const auto& [id, spool] : collection_.spools()) {
+    const Label& label = spool.index.label;
+    if (!spool.is_finished && label.application == application && label.lineage == lineage &&
+        (seal == nullptr || IsPartOf(*seal, label)))
+      spools.push_back(&spool);
+  }
+  return spools;
+}
+
+// What was missing after the seal may have turned up since its notice was given.
+Selection Sealer::Select(const std::string& application, const Lineage& lineage) const {
+  Copies spools = SpoolsOf(application, lineage);
+  Selection all(spools);
+  const Seal* const seal = disposal_.releases().seals().Find(lineage);
+  const Seal::Share* const share = seal != nullptr ? seal->Find(application) : nullptr;
+  if (share == nullptr || std::ranges::count(share->spools, IdOfNotice(application, lineage)) > 0) return all;
+  std::erase_if(spools, [](const Spool* spool) { return IsNotice(spool->index.label); });
+  const Selection without_notice(spools);
+  return Lacks(without_notice, *share) ? all : without_notice;
+}
+
+Decisions Sealer::Decide(const View& view, const HandedIn& handed_in) {
+  const mailbox::Seals& seals = disposal_.releases().seals();
+  const std::vector<Lineage> lineages = Unreleased(view);
+  Round round{view, handed_in};
+  const auto unsealed = std::find_if(lineages.rbegin(), lineages.rend(), [&](const Lineage& lineage) {
+    return !IsOfNoLineage(lineage) && seals.Find(lineage) == nullptr;
+  });
+  if (unsealed != lineages.rend()) TryToSeal(*unsealed, round);
+  const size_t unsealed_through = lineages.rend() - unsealed;
+  for (const Lineage& lineage : std::span(lineages).subspan(unsealed_through)) {
+    if (const Seal* const seal = seals.Find(lineage)) Tend(*seal, round);
+  }
+  for (const auto& [id, spool] : collection_.spools()) {
+    const Label& label = spool.index.label;
+    if (spool.IsDue(view.living) && IsOfNoLineage(label.lineage))
+      round.decisions.offers.try_emplace(label.application, label.lineage);
+  }
+  if (unsealed != lineages.rend()) round.decisions.offers.clear();
+  return std::move(round.decisions);
+}
+
+// Returns whether any of them is still waited for.
+bool Sealer::Await(const std::set<MachineId>& machines, const Lineage& lineage, Round& round) const {
+  if (!std::ranges::all_of(round.view.hands_in_as, [&](const MachineId& own) { return round.handed_in.contains(own); }))
+    return true;  // This machine's own disk may yet give up a file.
+  bool waits = false;
+  for (const MachineId& machine : machines) {
+    if (round.handed_in.contains(machine) || HasMark(disposal_.releases(), {}, MarkOfGivingUp(lineage, machine)))
+      continue;
+    round.decisions.awaited.insert(machine);
+    waits = true;
+  }
+  return waits;
+}
+
+void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
+  const Custody& custody = round.view.custody;
+  Copies copies;
+  for (const auto& [id, spool] : collection_.spools()) {
+    if (spool.IsDue(round.view.living) && spool.index.label.lineage == lineage) copies.push_back(&spool);
+  }
+  const Roll::Entry* const entry = custody.roll.Find(lineage);
+  std::set<std::string> applications = ApplicationsOf(copies);
+  applications.insert(custody.applications.begin(), custody.applications.end());
+  std::set<std::string> lacking;
+  for (const std::string& application : applications) {
+    const Selection selection(CopiesFor(application, copies));
+    // Nobody would read a notice under a name that is not configured, unless something is known to be left for it.
+    const bool has_reader = custody.applications.contains(application) || !selection.IsEmpty();
+    // A primary of version 2.0.1 has it read without a seal.
+    const bool was_read = selection.given.empty() && !disposal_.releases().Of(application, lineage).empty();
+    const LogStamp position = entry != nullptr && has_reader && !was_read ? entry->reached : LogStamp{};
+    if (selection.is_damaged || !selection.Reaches(ReachOwedTo(application, copies, position)))
+      lacking.insert(application);
+  }
+  const std::set<MachineId> machines = WhoMayBeLater(lineage, copies, custody, lacking.empty());
+  if (Await(machines, lineage, round)) return;
+
+  Seal seal{.lineage = lineage, .has_given_up = !std::ranges::includes(round.handed_in, machines)};
+  if (lacking.empty()) NoteWhatItCovers(copies, seal);
+  for (const std::string& application : applications) {
+    if (lacking.contains(application)) GiveNotice(collection_, application, lineage);
+    const Selection selection(SpoolsOf(application, lineage));
+    if (!selection.given.empty()) seal.shares.push_back(ShareOf(application, selection));
+  }
+  round.decisions.seals.push_back(std::move(seal));
+}
+
+bool Sealer::WasRead(const std::string& application, const Lineage& lineage, SpoolId id) const {
+  return disposal_.IsFinished({.id = id, .application = application, .lineage = lineage}, DigestOf(Mark::kRead, id));
+}
+
+// A share ends when all that it had to give has been read, or removed by the operator.
+void Sealer::Tend(const Seal& seal, Round& round) {
+  bool is_released = true;
+  bool is_whole = true;
+  for (const Seal::Share& share : seal.shares) {
+    const auto was_read = std::bind_front(&Sealer::WasRead, this, share.application, seal.lineage);
+    const SpoolId notice = IdOfNotice(share.application, seal.lineage);
+    const bool is_only_notice_removed =
+        disposal_.WasRemoved(DigestOf(Mark::kRead, notice)) && !SpoolsOf(share.application, seal.lineage).empty();
+    if (was_read(notice) && !is_only_notice_removed) {
+      is_whole = false;
+    } else if (share.is_empty || std::ranges::all_of(std::span(share.spools).first(share.read), was_read)) {
+      Dismiss(share, seal.lineage, round);
+    } else {
+      is_released = false;
+      Tend(share, seal.lineage, round);
+    }
+  }
+  if (!is_released) return;
+  Seal& released = round.decisions.seals.emplace_back(seal);
+  released.is_released = true;
+  if (!is_whole) released.covers = {};
+}
+
+// A file may have been lost or damaged since the seal, or be on a machine that has failed since.
+void Sealer::Tend(const Seal::Share& share, const Lineage& lineage, Round& round) {
+  const bool lacks = Lacks(Select(share.application, lineage), share);
+  const SpoolId notice = IdOfNotice(share.application, lineage);
+  if (lacks && collection_.Find(notice) == nullptr && !WasRead(share.application, lineage, notice)) {
+    if (Await(AnyHolderOf(lineage, round.view.custody, /*is_sealed=*/true), lineage, round)) {
+      round.held_up.insert(share.application);
+    } else {
+      GiveNotice(collection_, share.application, lineage);
+    }
+  }
+  if (!round.held_up.contains(share.application)) round.decisions.offers.try_emplace(share.application, lineage);
+}
+
+// Has the log say of each of its files that nobody needs it.
+void Sealer::Dismiss(const Seal::Share& share, const Lineage& lineage, Round& round) const {
+  mailbox::ReleasedNames names{.lineage = lineage};
+  for (const SpoolId id : share.spools) {
+    if (!WasRead(share.application, lineage, id)) names.spools.push_back(DigestOf(Mark::kRead, id));
+  }
+  if (const Spool* const notice = collection_.Find(IdOfNotice(share.application, lineage)))
+    names.spools.push_back(notice->index.Edition());
+  if (!names.empty()) round.decisions.releases.push_back({share.application, std::move(names)});
+}
+
+}  // namespace hitless::spool

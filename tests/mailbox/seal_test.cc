@@ -1,0 +1,262 @@
+// When an ended lineage's spools are offered, and which of them.
+#include "spools.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using ::testing::EndsWith;
+
+const MachineId kA{Side::kA};
+const MachineId kB{Side::kB};
+const MachineId kSpare{.name = "spare"};
+
+// `b` has begun the second lineage with a copy of the first that ends at index 10. `a` went on alone, and is away.
+class Sealing : public Spools {
+ protected:
+  Sealing() {
+    stale = Named(Strand({"one"}), {kA, kB});
+    Run();
+    application->Receive();
+    application->Commit({}, "after one");
+    Run();
+    latest = Named(Strand({"two"}), {kA});
+    Lose();
+    Succeed();
+    application->Receive();
+    SetRoll({.lineage = kFirst, .reached = {{1}, 15}, .last = {kA}, .earlier = {kB}});
+  }
+
+  static Bytes Named(Bytes log, std::vector<MachineId> keepers) {
+    AppendRecord(log, ReleasesSettled{.keepers = std::move(keepers)});
+    return log;
+  }
+  void SetRoll(Roll::Entry entry) { b().roll = Roll({std::move(entry)}); }
+  void SpoolHere(const Bytes& log, uint64_t index, bool is_partial = false) {
+    b().spooled_index = index;
+    b().Spool(now, kFirst, {1}, log, /*exact=*/false, is_partial);
+    Run(600ms);
+  }
+  void ReturnWith(const Bytes& log, uint64_t index) {
+    Reboot(0);
+    a().spooled_index = index;
+    a().Spool(now, kFirst, {1}, log, /*exact=*/false);
+    Run(2s);
+  }
+  void GiveUp(const MachineId& machine) {
+    b().GiveUp(machine);
+    Run(600ms);
+  }
+  void RestartPrimaryKeepingRoll(sim::SpoolFolder folder) {
+    const std::optional<Roll> roll = b().roll;
+    const Bytes log(b().replicated().begin(), b().replicated().end());
+    Reboot(1);
+    b().roll = roll;
+    b().folder = std::move(folder);
+    b().Serve(now, kSecond, epoch = epoch.next(), log);
+    Run(2s);
+  }
+  size_t CountFiles() { return a().folder.files.size() + b().folder.files.size(); }
+
+  Bytes stale;
+  Bytes latest;
+};
+
+TEST_F(Sealing, StaleCopyWaitsForTheLastPrimaryHoweverLong) {
+  SpoolHere(stale, 10);
+  now += 24h;
+  Run(3s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(b().awaited(), ElementsAre(kA));
+}
+
+TEST_F(Sealing, OnlyTheLatestCopyIsReadAndItsLastCommitHolds) {
+  SpoolHere(stale, 10);
+  ReturnWith(latest, 20);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
+  Release();
+  Run(2s);
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+TEST_F(Sealing, EmptyLatestCopyLeavesNothingToRead) {
+  Replica nothing_left;
+  nothing_left.Record(sctp::Founded{.next_id = {1}});
+  nothing_left.Record(Claimed{"app", {7}});
+  SpoolHere(stale, 10);
+  ReturnWith(Named(nothing_left.log, {kA}), 20);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+TEST_F(Sealing, LonePrimarysCopyWaitsForNoStaleMateEvenWithAHole) {
+  a().replica->ArriveBehindHole(id, "held");
+  SetRoll({.lineage = kFirst, .reached = {{1}, 15}, .last = {kB}, .earlier = {kA}});
+  SpoolHere(Named(a().replica->log, {kB}), 20);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), Contains("held"));
+}
+
+TEST_F(Sealing, StaleCopyThatReturnsAfterTheReleaseIsRemovedUnread) {
+  SetRoll({.lineage = kFirst, .reached = {{1}, 15}, .last = {kB}, .earlier = {kA}});
+  SpoolHere(Named(latest, {kB}), 20);
+  application->Receive();
+  Read();
+  Release();
+  Run(2s);
+  EXPECT_THAT(b().replica->mailboxes.releases().Of("app"), IsEmpty()) << "the seal stands for the names";
+  ReturnWith(stale, 10);
+  Succeed();
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+// The record is from before a spare was admitted.
+TEST_F(Sealing, CopyWaitsForTheKeeperThatItNamesThoughTheRollLacksThat) {
+  SetRoll({.lineage = kFirst, .last = {kB}});
+  SpoolHere(Named(stale, {kB, kSpare}), 10);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(b().awaited(), ElementsAre(kSpare));
+}
+
+TEST_F(Sealing, MissingRollMeansThatTheMateMayHaveMore) {
+  b().roll = Roll();
+  SpoolHere(Named(latest, {kB}), 20);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(b().awaited(), ElementsAre(kA));
+  Reboot(0);
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+}
+
+TEST_F(Sealing, LineageOfWhichThePrimaryHasNothingWaitsToo) {
+  Run(2s);
+  EXPECT_THAT(b().awaited(), ElementsAre(kA));
+}
+
+TEST_F(Sealing, CopiesThatFallShortOfTheRollAreDamaged) {
+  SpoolHere(stale, 10);
+  Reboot(0);
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre(EndsWith("damaged")));
+  EXPECT_THAT(Read(), Contains("one"));
+  EXPECT_EQ(status, Status::kSpoolDamaged);
+  Release();
+  Run(2s);
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+TEST_F(Sealing, LineageOfWhichNoCopyIsLeftIsDamaged) {
+  Reboot(0);
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre(EndsWith("damaged")));
+  EXPECT_THAT(Read(), IsEmpty());
+  Release();
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+}
+
+TEST_F(Sealing, ShortCopyWaitsForFormerHoldersToo) {
+  SetRoll({.lineage = kFirst, .reached = {{1}, 15}, .last = {kB}, .earlier = {kSpare, kA}});
+  SpoolHere(Named(stale, {kB}), 10);
+  EXPECT_THAT(b().awaited(), ElementsAre(kA, kSpare));
+}
+
+TEST_F(Sealing, PartialCopyWaitsForTheMachineThatHasTheOlderMessages) {
+  Bytes partial;
+  AppendRecord(partial, PositionRestated{"app", a().replica->mailboxes.PositionOf("app")});
+  SetRoll({.lineage = kFirst, .last = {kB}, .earlier = {kA}});
+  SpoolHere(Named(partial, {kB}), 30, /*is_partial=*/true);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  ReturnWith(latest, 20);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), Contains("two"));
+}
+
+TEST_F(Sealing, PartialCopyIsDamagedOnceThatMachineIsBackWithNothing) {
+  Bytes partial;
+  AppendRecord(partial, PositionRestated{"app", a().replica->mailboxes.PositionOf("app")});
+  SetRoll({.lineage = kFirst, .last = {kB}, .earlier = {kA}});
+  SpoolHere(Named(partial, {kB}), 30, /*is_partial=*/true);
+  Reboot(0);
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre(EndsWith("damaged")));
+}
+
+TEST_F(Sealing, MachineThatWasGivenUpReturnsWithASpoolThatIsKeptAndNeverOffered) {
+  SpoolHere(stale, 10);
+  GiveUp(kA);
+  EXPECT_THAT(b().awaited(), IsEmpty());
+  EXPECT_THAT(application->Receive(), ElementsAre(EndsWith("damaged")));
+  ReturnWith(latest, 20);
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
+  Release();
+  Succeed();
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  for (Gateway* const gateway : {&a(), &b()}) {
+    ASSERT_THAT(gateway->spools(), SizeIs(1));
+    EXPECT_TRUE(gateway->spools().front().is_late);
+    EXPECT_THAT(gateway->alarms, Contains("spool_late"));
+  }
+}
+
+TEST_F(Sealing, GivingUpOutlastsARestartWhileAnotherMachineIsAwaited) {
+  SpoolHere(Named(stale, {kB, kSpare}), 20);
+  GiveUp(kA);
+  RestartPrimaryKeepingRoll(b().folder);
+  EXPECT_THAT(b().awaited(), ElementsAre(kSpare));
+}
+
+TEST_F(Sealing, FileThatGoesMissingAfterTheSealWaitsForItsOtherCopy) {
+  ReturnWith(latest, 20);
+  machines[0].silent = true;
+  RestartPrimaryKeepingRoll({});
+  Succeed();
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(b().awaited(), ElementsAre(kA));
+  machines[0].silent = false;
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), Contains("two"));
+}
+
+TEST_F(Sealing, FileThatGoesMissingEverywhereIsDamagedAndTheOlderCopyFillsIn) {
+  SpoolHere(stale, 10);
+  const sim::SpoolFolder older = b().folder;
+  ReturnWith(latest, 20);
+  Reboot(0);
+  RestartPrimaryKeepingRoll(older);
+  Succeed();
+  EXPECT_THAT(application->Receive(), ElementsAre(EndsWith("damaged")));
+  EXPECT_THAT(Read(), Contains("one"));
+}
+
+// The second lineage's primary recorded the release alone, and its mate has begun a third.
+TEST_F(Sealing, NothingIsOfferedWhileALaterLineageMayHoldItsRelease) {
+  constexpr Lineage kLast{.cluster_id = 1, .first_epoch = {9}};
+  ReturnWith(latest, 20);
+  const sim::SpoolFolder unreleased = a().folder;
+  const Bytes followed = Named(b().replica->log, {kA, kB});
+  machines[0].silent = true;
+  application->Receive();
+  Read();
+  Release();
+  const Bytes alone = Named(b().replica->log, {kA});
+  Reboot(1);
+  b().folder = unreleased;
+  b().roll = Roll({{.lineage = kSecond, .last = {kA}, .earlier = {kB}}});
+  b().Serve(now, kLast, kLast.first_epoch);
+  b().spooled_index = 5;
+  b().Spool(now, kSecond, kSecond.first_epoch, followed, /*exact=*/false);
+  Succeed();
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  Reboot(0);
+  a().spooled_index = 9;
+  a().Spool(now, kSecond, kSecond.first_epoch, alone, /*exact=*/false);
+  Run(3s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

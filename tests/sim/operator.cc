@@ -1,0 +1,33 @@
+#include "operator.h"
+
+#include "site/gateway.h"
+#include "spool/file.h"
+
+namespace hitless::sim {
+
+void GiveUpAwaitedMachines(Site& site) {
+  const Machine* const primary = site.primary();
+  if (primary == nullptr) return;
+  for (const std::string& name : primary->gateway()->status().spools_wait_for) {
+    site.run.Trace("fault", "{} is given up", name);
+    site.run.Count("fault: given up");
+    primary->gateway()->AskToGiveUp(name);
+  }
+}
+
+void ExportLateSpools(Site& site) {
+  Machine* const primary = site.primary();
+  if (primary == nullptr) return;
+  SpoolFolder& folder = primary->disk.spools;
+  for (const spool::Status& status : primary->gateway()->status().spools) {
+    if (!status.is_late || !folder.files.contains(spool::FileName(status.id))) continue;
+    const spool::Index index = spool::ReadIndex(folder, status.id);
+    if (!folder.files.try_emplace(spool::RemovalName(index.Edition())).second) continue;
+    site.run.Trace("run", "spool {} is exported", spool::ToString(status.id));
+    site.ledger.OnExported(index.head ? index.head->summary.checkpoint : Bytes());
+    for (const auto& [number, entry] : index.blocks)
+      site.ledger.OnExported(spool::ReadBlock(folder, status.id, entry.offset).value());
+  }
+}
+
+}  // namespace hitless::sim

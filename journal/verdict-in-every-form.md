@@ -20,7 +20,17 @@ It asks `/status`, the same address as any script, and waits for `protected`. Wi
 
 A peer that has forgotten its association ignores both machines' heartbeats, and so passed for dead. Stateless probes were sent only once a machine was blamed. Now any peer that is silent to both gets them, at the cost of one more packet a second for each dead address.
 
-We expected that, and the caveat, to end both known bugs. The sound pair's seed then failed in a new way: it blamed the primary. Its only peer takes only the standby's address, and forgets each association before that can be shown. The standby's stateless probes were answered and the primary's were not. To withdraw the conclusion that there was no wall only moved the blame from `some-peers` to `peers`. So a peer that has never been heard at one machine's address keeps the old rule.
+We expected that, and the caveat, to end both known bugs. The sound pair's seed then failed in a new way: it blamed the primary. Its only peer takes only the standby's address, and forgets each association before that can be shown. We found five causes, one behind the other.
+
+| cause | fix |
+| --- | --- |
+| The peer answered the standby's stateless probes, and not the primary's. | A peer that has never been heard at one machine's address keeps the old rule for those. |
+| It forgot the association during the test, so neither address was answered, and the primary concluded that there was no wall. | That is withdrawn once the peer is silent to both machines. |
+| An answer on one association counted for the test on the next. | The test begins anew, and at once. |
+| Silent rounds added up over the associations, until the primary counted as cut off. | An answer to its probe from the mate's address clears them. |
+| The peer was given up a moment before its last answers were, and its wall with it. | The wall counts for as long as those. |
+
+`BehindAWall.SoundPairIsNeverUnprotected*` plays nine such histories for each machine, and found the last cause.
 
 ## What says nothing about the pair
 

@@ -23,14 +23,17 @@ constexpr Duration kRenewWithin = 14 * 24h;  // as in the alert HitlessCertifica
 enum class Verdict { kOk, kWarning, kFailed };
 constexpr std::array kVerdictNames = {"ok", "warning", "failed"};
 
-// Looks at everything that a takeover will need of this machine. It changes nothing.
+// Looks at everything that a takeover will need of this machine. It changes nothing, but has the slow trials made
+// again.
 class Examination {
  public:
   explicit Examination(const host::Config& config) : config_(config), pair_(Pair::Around(config)) {
     pair_.RetryOldRoutes();
+    pair_.RetrySteering();
     CheckAddresses();
     config.self().interfaces.empty() ? CheckUnmanagedHost() : CheckKernel();
     if (config.bgp) CheckRouting();
+    CheckAdoption();
     CheckDisk();
     CheckFiles();
     CheckLocalUsers();
@@ -135,6 +138,20 @@ class Examination {
              fmt::format("{} is not told of {}; give bird the file from `hitless bird`", router,
                          fmt::join(each.unannounced, ", ")));
     }
+  }
+
+  void CheckAdoption() {
+    const Json check = self().OwnCheck("adoption");
+    if (check.is_null()) return;  // Nothing is adopted, or no peer is there to test it.
+    if (check.at("result") == "failed") {
+      return Note("adoption", Verdict::kFailed,
+                  "some peers answer this machine's own address, but not its mate's when it has that; the firewall, "
+                  "the routing rules and the network must treat both alike");
+    }
+    Expect("adoption", check.at("result") == "passed", "the peers answer this machine at its mate's address too",
+           Verdict::kWarning,
+           config_.node.pair.moves_by_hook ? "it is never tried where a hook moves the addresses; rehearse a takeover"
+                                           : "the mate's address cannot be tried just now");
   }
 
   void CheckDisk() {

@@ -93,6 +93,13 @@ std::string Node::Caveats(const Json& failover_methods) const {
   return fmt::to_string(fmt::join(phrases, "; "));
 }
 
+Json Node::OwnCheck(std::string_view check) const {
+  for (const Json& each : status.ok() ? status->value("checks", Json::array()) : Json::array()) {
+    if (each.at("check") == check && each.at("node") == name) return each;
+  }
+  return nullptr;
+}
+
 bool Node::has_spool(std::string_view state) const {
   const auto is_in_state = [&](const Json& spool) { return spool.at("state") == state; };
   return status.ok() && std::ranges::any_of(status->value("spools", Json::array()), is_in_state);
@@ -149,6 +156,18 @@ void Pair::RetryOldRoutes() {
     Refresh();
     AwaitSelfTests(/*needs_standby=*/false);
   }
+}
+
+void Pair::RetrySteering() {
+  const Node& self = nodes.front();
+  const auto is_due = [&](const char* name) {
+    const Json check = self.OwnCheck(name);
+    return !check.is_null() && (check.at("result") != "passed" || check.at("age_ms") > kFreshRoute / 1ms);
+  };
+  if (!(is_due("adoption") || is_due("hook")) || !self.client.Command("/try-route").ok()) return;
+  std::this_thread::sleep_for(kSelfTestPoll);  // for the verdict to hear of it
+  Refresh();
+  AwaitSelfTests(/*needs_standby=*/false);
 }
 
 void Pair::AwaitSelfTests(bool needs_standby) {

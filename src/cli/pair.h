@@ -32,6 +32,7 @@ struct Node {
   bool has_only_flaws() const { return status.ok() && !status->value("flaws", Json::array()).empty(); }
   // Of a primary: its objection to stopping that node, or nothing.
   std::string WhyNotStop(const std::string& node) const;
+  Json OwnCheck(std::string_view check) const;  // its entry in `checks`, or null
   bool has_spool(std::string_view state) const;
   absl::Status CheckSpoolsAreSaved() const;
 };
@@ -60,6 +61,8 @@ struct Pair {
   void RepeatSlowChecks(const Node& leaving);
   // Has each machine of a redundant pair try its route, unless it just has, and waits for the result.
   void RetryOldRoutes();
+  // Has this machine try its mate's address and its steering hook, unless both have just passed, and waits likewise.
+  void RetrySteering();
   // The node's CheckSpoolsAreSaved, after a wait for a spool that is merely being written.
   absl::Status AwaitSavedSpools(const Node& node);
 };

@@ -35,12 +35,6 @@ constexpr Duration kPauseIfNobodyAnswers = 10s;
 // still has one to send when a cut has stopped the traffic.
 constexpr uint64_t kPacketsPerProbe = 4;
 
-// An id that a former primary gave and never replicated may since have gone to another peer.
-const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id, const IpAddress& peer) {
-  const sctp::Tcb* const tcb = store.table().Find(id);
-  return tcb != nullptr && sctp::TakesHeartbeats(*tcb) && sctp::NameOfPeer(*tcb) == peer ? tcb : nullptr;
-}
-
 int CountTestedPaths(const sctp::Tcb& tcb) {
   int tested = 0;
   for (const sctp::PeerAddress& address : tcb.addresses.list)
@@ -259,11 +253,19 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
   if (context_.steering.loan().draws() && peer.Shuns(self()) &&
       std::min(table_.CameInAt(peer), peer.answered_at) < table_.came_in_since)
     return true;
+  // The test for a wall begins at once, however long the peer has ignored this machine on earlier associations.
+  if (SeeksWall(peer) && peer.probed_on != AssociationId{} && !peer.from_mates_address.has_answered() &&
+      peer.from_mates_address.failures() <= 2)
+    return true;
   // A peer that has come back has yet to show that its large packets pass, and may not stay for the next round.
   const sctp::Tcb* const last = FindEstablished(store, peer.probed_on, peer.name);
   if (last == nullptr) return FindEstablished(store, peer.association, peer.name) != nullptr;
   return CountTestedPaths(*last) > peer.tested_paths ||
          (peer.any.rows[0].tally.was_excused() && state_ == State::kProbing);
+}
+
+bool PeerProbes::SeeksWall(const Peer& peer) const {
+  return table_.SuspectsWall(peer) && context_.membership.role() == pair::Role::kPrimary;
 }
 
 // Of those with an association. One that is known not to answer us directly is taken only for want of a better.
@@ -346,6 +348,7 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
   if (FindEstablished(store, peer.probed_on, peer.name) == nullptr) {
     for (Way& way : peer.ways) way.rows[0].tally.OnAssociationChanged(watch);
     if (peer.wall == Wall::kAbsent) peer.wall = Wall::kUnknown;
+    peer.from_mates_address = {};  // The peer may not know this association yet.
   }
   peer.probed_on = tcb != nullptr ? tcb->id : AssociationId{};
   if (tcb != nullptr) {
@@ -358,12 +361,14 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
     peer.is_required = is_required;
   }
 
-  // A peer that lacks our COOKIE ACK ignores heartbeats. That is not the reason if it answers either machine's.
-  // Nor does one answer that has forgotten the association. It must not pass for dead while a machine is blamed.
+  // A peer that lacks our COOKIE ACK ignores heartbeats, and so does one that has forgotten the association. It must
+  // not pass for dead, or it would hide a machine that has lost the way to it. But if it may have a wall, its stateless
+  // answers to one machine would count against a sound mate, so those are asked for only with a reason.
   const bool is_either_blamed =
       !context_.verdict.ReachesAllPeers(Side::kA) || !context_.verdict.ReachesAllPeers(Side::kB);
-  const bool is_stateless = tcb == nullptr || peer.may_hold_answers ||
-                            ((is_either_blamed || sctp::HasCarriedNothing(*tcb)) && peer.any.rows[0].IsSilentToBoth());
+  const bool may_compare = !peer.unheard || is_either_blamed || (tcb != nullptr && sctp::HasCarriedNothing(*tcb));
+  const bool is_stateless =
+      tcb == nullptr || peer.may_hold_answers || (may_compare && peer.any.rows[0].IsSilentToBoth());
   const auto send_round = [&](const sctp::Tcb* on, const Way& way, pair::ProbeTally& tally) {
     if (!Send(store, on, peer, way, /*full_size=*/true)) return false;
     const bool any_size_will_do =
@@ -384,7 +389,7 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
     send_round(nullptr, way, way.rows[1].tally);
     if (is_stateless) peer.any.rows[1].tally.OnSent(watch, context_.mate.extra_timeout());
   }
-  if (tcb == nullptr || !table_.SuspectsWall(peer) || context_.membership.role() != pair::Role::kPrimary) return;
+  if (tcb == nullptr || !SeeksWall(peer)) return;
   const auto routes = sctp::RoutesToProbe(config, Other(self()), *tcb);
   send_round(tcb, {.routes = {routes.begin(), routes.end()}}, peer.from_mates_address);
 }
@@ -409,8 +414,12 @@ void PeerProbes::OnAnswer(const sctp::Prober::Answer& answer) {
   if (found == table_.peers.end() || answer.asked_at > watch.now()) return;
   Peer& peer = found->second;
   pair::LossCounts news, uncounted;
-  if (answer.from_mates_address && !peer.Shuns(self()))
-    return void(peer.from_mates_address.OnAnswer(watch, answer.asked_at, /*full_size=*/true, uncounted));
+  if (answer.from_mates_address && !peer.Shuns(self())) {
+    const bool is_news = peer.from_mates_address.OnAnswer(watch, answer.asked_at, /*full_size=*/true, uncounted);
+    // This machine is not cut off, so the silence to its own address until now may have been a wall's.
+    if (is_news && peer.unheard == self() && peer.wall == Wall::kUnknown) table_.anybody.Clear(self());
+    return;
+  }
 
   if (answer.asked_at > table_.proven_at) {  // A peer may repeat an answer for ever.
     table_.proven_at = answer.asked_at;

@@ -90,6 +90,8 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   const bool was_away = std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsOfOutage;
   if (was_away && now >= peer.blamed_at + kLongestReliance) row.returned_at = now;
   row.Note(side, outcome, now);
+  // A peer that has forgotten the association ignores both addresses, whether or not it has a wall.
+  if (peer.wall == Wall::kAbsent && peer.any.rows[0].IsSilentToBoth()) peer.wall = Wall::kUnknown;
   if (&row == &peer.any.rows[0] && peer.wall == Wall::kPresent && peer.unheard) JudgeHolder(peer, side, now);
   if (sample.way == 0 && row.DoesWorse(side) && MayBlame(peer, side)) ++rounds_missed_[Index(side)];
   for (const Side each : kSides) {
@@ -137,6 +139,11 @@ void PeerTable::Step(bool knows_all_peers) {
     Judge(next->second);
   }
   if (next != peers.end()) return;
+  // The last peer's wall explains a silence for as long as its answers to the other machine count.
+  for (const Side side : kSides) {
+    std::optional<bool>& may_be_walled_off = survey_.machines[Index(side)].may_be_walled_off;
+    if (!may_be_walled_off && WasAnsweredLately()) may_be_walled_off = found_.machines[Index(side)].may_be_walled_off;
+  }
   found_ = std::exchange(survey_, {});
   // It takes most of the peers to show that the port is at fault, so that no one of them can move the role.
   for (Survey::OfMachine& machine : found_.machines) {
@@ -281,7 +288,7 @@ pair::PeerReach PeerTable::of(Side side) const {
   const Survey::OfMachine& machine = found_.machines[Index(side)];
   pair::PeerReach found = static_cast<const pair::PeerReach&>(machine);
   const bool has_peers = !found_.is_whole || machine.proven_at != kNeverAwake;
-  const bool some_live = has_peers || watch_.AwakeSince(std::ranges::max(answered_at)) < pair::kPeerIsDeadAfter;
+  const bool some_live = has_peers || WasAnsweredLately();
   if (anybody.failures(side) >= kRoundsOfInquiry || (found_.is_whole && machine.proven_at >= paired_at_))
     found.reach = pair::Reach::kNobodyAnswers;
   if (anybody.failures(side) < kRoundsOfInquiry && answered_at[Index(side)] > paired_at_)

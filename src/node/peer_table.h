@@ -15,6 +15,12 @@
 
 namespace hitless::node {
 
+// An id that a former primary gave and never replicated may since have gone to another peer.
+inline const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id, const IpAddress& peer) {
+  const sctp::Tcb* const tcb = store.table().Find(id);
+  return tcb != nullptr && sctp::TakesHeartbeats(*tcb) && sctp::NameOfPeer(*tcb) == peer ? tcb : nullptr;
+}
+
 // A NAT or a firewall may let a peer hear only the address that it has dialled: a *wall*. With adoption that is enough,
 // because a survivor sends from that address. But such a peer ignores a sound machine just as it would a broken one. So
 // the primary takes both addresses for a moment, and probes it from each.
@@ -42,6 +48,7 @@ class PeerTable {
     std::optional<AwakeTime> narrow_since;
     // When an answer to the mate's address last came straight to this machine: one of any size, and a full-size one.
     AwakeTime any_came_in_at = kLongAgoAwake, came_in_at = kLongAgoAwake;
+    bool is_tried_from_mates_address = false;  // see AdoptionCheck
   };
   struct Peer : sctp::Prober::Target {
     Way* WayTo(const IpAddress& remote);
@@ -153,6 +160,7 @@ class PeerTable {
   Instant proven_at = kLongAgo;  // when this machine's latest probe that has been answered had left
 
  private:
+  bool WasAnsweredLately() const { return watch_.AwakeSince(std::ranges::max(answered_at)) < pair::kPeerIsDeadAfter; }
   void Judge(Peer& peer);
   void Judge(Peer& peer, const Row& row, bool is_required);
   void JudgeNetwork(const Peer& peer, const Way& way);

@@ -22,6 +22,7 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   if (answer && answer->came_from_mate && sctp::SideOf(context_.config.sctp, datagram.route.remote) == self())
     return true;
   if (answer && answer->kind == kOurs) probes_.OnAnswer(*answer);
+  if (answer && answer->kind == kOurs) adoption_.OnAnswer(*answer, /*is_direct=*/!answer->came_from_mate);
   if (answer && answer->kind == kOurs) own_route_.OnDirectAnswer(datagram.route.local);
   if (answer && answer->kind == kPortProbe) port_.OnProbe(datagram, answer->full_size);
   if (answer && answer->came_from_mate) return true;
@@ -38,6 +39,7 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
 void SelfTest::OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram) {
   const auto answer = prober_.Answered(store, datagram);
   if (!answer || answer->kind != sctp::Prober::Answer::Kind::kOurs) return;
+  adoption_.OnAnswer(*answer, /*is_direct=*/false);
   const bool is_tried = way_in_.HasTrials() && !port_.was_ever_reached();
   const bool is_port_tested = is_tried || context_.peers.found().machines[Index(self())].is_answered;
   if ((answer->from_mates_address && is_port_tested) || has_sound_routers()) probes_.OnAnswer(*answer);
@@ -86,6 +88,8 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
   probes_.Step(store, state);
   way_in_.Step(state == PeerProbes::State::kProbing && !host_.steers_late && context_.verdict.ReachesAllPeers(self()),
                probes_.round_trip());
+  adoption_.Step(store, state == PeerProbes::State::kProbing && !host_.steers_late && !host_.diverts && MayTryRoute(),
+                 probes_.round_trip());
   if (!context_.peers.MayBeWalledOff(self())) unwalled_at_ = context_.watch.awake();
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
   const bool mate_can_probe = mate.speaks && mate.holds_own_address;
@@ -204,7 +208,7 @@ pair::Steering::Probed SelfTest::probed() const {
           .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
           .mate_listens_elsewhere = MateListensElsewhere(),
           .mate = ReachOf(Other(self())),
-          .wants_loan = way_in_.wants_loan(),
+          .wants_loan = way_in_.wants_loan() || adoption_.wants_loan(),
           .host_is_late = host_.steers_late,
           .awaits_hook = host_.awaits_hook};
 }
@@ -225,6 +229,7 @@ void SelfTest::Measure(pair::Findings& findings) const {
   findings.Note(Check::kAddress, !needs_.unknown_address() && !(needs_.bare_ip() && host_.socket));
   findings.Set(Check::kPort, port_.finding());
   findings.Set(Check::kWayIn, way_in_.finding());
+  findings.Set(Check::kAdoption, adoption_.finding());
   findings.Note(Check::kBfd, !host_.bfd);
   if (context_.config.pair.moves_by_hook) findings.Note(Check::kHook, !host_.hook);
   if (has_sound_routers() && paired_as_ == pair::Role::kPrimary) findings.Set(Check::kOwnRoute, own_route_.finding());

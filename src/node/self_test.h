@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mailbox/server.h"
+#include "node/adoption_check.h"
 #include "node/application_check.h"
 #include "node/association_needs.h"
 #include "node/confirmations.h"
@@ -54,6 +55,7 @@ class SelfTest {
   void TryRoute(Instant now) {
     route_doubted_at_ = now;
     way_in_.Doubt();
+    adoption_.AskForTrial();
   }
   bool WantsRouteTrial() const;
   const AssociationNeeds& needs() const { return needs_; }
@@ -102,6 +104,7 @@ class SelfTest {
   PortCheck port_{context_};
   OwnRoute own_route_{context_};
   WayInCheck way_in_{context_};
+  AdoptionCheck adoption_{context_, context_.peers, prober_};
   DiskTrial disk_{context_};
   AssociationNeeds needs_{context_};
   Confirmations confirmations_{context_};

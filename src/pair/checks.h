@@ -36,6 +36,7 @@ enum class Check : uint8_t {
   kNetwork,
   kHook,
   kUnsavedReads,
+  kAdoption,
 };
 
 // What a machine that does not pass a check would lack if it served alone, from least to most.
@@ -96,6 +97,8 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
      nullptr},
     {"hook", true, Lack::kSafeguard, "the {0}'s steering hook fails", nullptr},
     {"unsaved-reads", false, Lack::kNothing, "the {0} has retained reads that the {1}'s disk may lack", nullptr},
+    {"adoption", true, Lack::kSafeguard, "the {0} could not use the {1}'s address with some peers, and can use its own",
+     "the {0} has yet to show that it could use the {1}'s address"},
 });
 
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }

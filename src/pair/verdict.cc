@@ -13,6 +13,19 @@ const CheckRules& RulesOrUnknown(Check check) {
   return static_cast<size_t>(check) < kChecks.size() ? RulesOf(check) : kUnknownCheck;
 }
 
+struct UntestableRules {
+  Check check;
+  std::string_view caveat;
+  const char* phrase;  // with "{}" for the machine's role
+};
+
+constexpr std::array kUntestable = std::to_array<UntestableRules>({
+    {Check::kWayIn, "way-in-untested", "the way to the {} from a peer that takes only its mate's address is untested"},
+    {Check::kSomePeers, "peers-untested", "the {}'s way to the peers is untested"},
+    {Check::kAdoption, "adoption-untested", "the {}'s use of its mate's address is untested"},
+    {Check::kHook, "hook-untested", "the {}'s steering hook is untested since its last run"},
+});
+
 void AddOnce(std::vector<std::string>& texts, std::string text) {
   if (std::ranges::count(texts, text) == 0) texts.push_back(std::move(text));
 }
@@ -110,29 +123,32 @@ std::string Verdict::DescribeExposure(size_t associations) {
   return fmt::format("{} associations are EXPOSED, and may stall for over 3 s if a machine dies", associations);
 }
 
+// Where no peer can test a machine's way, its mate's probes of its port will do.
+void Verdict::ForEachUntestable(const auto& visit) const {
+  for (const Side side : {standby(), primary()}) {
+    for (const UntestableRules& rules : kUntestable) {
+      const bool is_covered = rules.check == Check::kSomePeers && of(side)[Check::kPort].result() == Result::kPassed;
+      if (of(side)[rules.check].result() == Result::kNothingToTest && !is_covered) visit(rules, side);
+    }
+  }
+}
+
 std::vector<Verdict::Caveat> Verdict::Caveats() const {
   std::vector<Caveat> caveats;
   if (is_unprotected()) return caveats;
-  const auto [exposed, untested, way_in_untested, peers_untested] = kCaveatNames;
-  if (exposed_associations_ > 0) caveats.push_back({exposed, DescribeExposure(exposed_associations_)});
-  if (has_flaw()) caveats.push_back({untested, DescribeFlaws()});
-  for (const Side side : {standby(), primary()}) {
-    const auto is_untestable = [&](Check check) { return of(side)[check].result() == Result::kNothingToTest; };
-    const char* const role = side == primary() ? "primary" : "standby";
-    if (is_untestable(Check::kWayIn)) {
-      caveats.push_back(
-          {way_in_untested,
-           fmt::format("the way to the {} from a peer that takes only its mate's address is untested", role)});
-    }
-    if (is_untestable(Check::kSomePeers) && of(side)[Check::kPort].result() != Result::kPassed)
-      caveats.push_back({peers_untested, fmt::format("the {}'s way to the peers is untested", role)});
-  }
+  if (exposed_associations_ > 0) caveats.push_back({"exposed", DescribeExposure(exposed_associations_)});
+  if (has_flaw()) caveats.push_back({"untested", DescribeFlaws()});
+  ForEachUntestable([&](const UntestableRules& rules, Side side) {
+    caveats.push_back(
+        {rules.caveat, fmt::format(fmt::runtime(rules.phrase), side == primary() ? "primary" : "standby")});
+  });
   return caveats;
 }
 
 Verdict::Standing Verdict::standing() const {
   if (is_unprotected()) return Standing::kUnprotected;
-  const bool has_caveat = exposed_associations_ > 0 || has_flaw() || !Caveats().empty();
+  bool has_caveat = exposed_associations_ > 0 || has_flaw();
+  ForEachUntestable([&](const UntestableRules&, Side) { has_caveat = true; });
   return has_caveat ? Standing::kPartlyProtected : Standing::kProtected;
 }
 

@@ -29,8 +29,8 @@ class Verdict {
     std::string_view name;  // one of kCaveatNames
     std::string description;
   };
-  static constexpr std::array<std::string_view, 4> kCaveatNames = {"exposed", "untested", "way-in-untested",
-                                                                   "peers-untested"};
+  static constexpr auto kCaveatNames = std::to_array<std::string_view>(
+      {"exposed", "untested", "way-in-untested", "peers-untested", "adoption-untested", "hook-untested"});
 
   Verdict() = default;
   // `findings` are by Side.
@@ -76,6 +76,8 @@ class Verdict {
   }
 
  private:
+  // Calls `visit(rules, side)` for each check that nothing can test, and whose lack of a result is a caveat.
+  void ForEachUntestable(const auto& visit) const;
   // Calls `visit(check, side)`, for the standby first.
   void ForEachFlaw(const auto& visit) const;
 

@@ -72,6 +72,26 @@ TEST_P(BehindAWall, SoundPairIsPartlyProtectedWhileItFirstTestsANewPeer) {
   EXPECT_EQ(site_->verdict().Word(), "protected");
 }
 
+// Each is too short for the test of the wall, and the peer forgets it a while before we do.
+TEST_P(BehindAWall, SoundPairIsNeverUnprotectedWhileTheAssociationsOfItsOnlyPeerKeepEnding) {
+  for (const Duration life : {100ms, 260ms, 420ms}) {
+    for (const Duration half_open : {0ms, 200ms, 600ms}) {
+      SCOPED_TRACE(fmt::format("{} ms, and {} ms half-open", life / 1ms, half_open / 1ms));
+      Form(1);
+      const auto is_unprotected = [&] { return site_->verdict().is_unprotected(); };
+      for (int round = 0; round < 6; ++round) {
+        ASSERT_FALSE(site_->Ever(is_unprotected, life)) << site_->verdict().WhyUnprotected();
+        SetFilter([](const ProbedPair::Probe&) { return false; });
+        ASSERT_FALSE(site_->Ever(is_unprotected, half_open)) << site_->verdict().WhyUnprotected();
+        site_->AbortFirstPeer();
+        ASSERT_FALSE(site_->Ever(is_unprotected, 1s)) << site_->verdict().WhyUnprotected();
+        SetFilter([](const ProbedPair::Probe&) { return true; });
+        site_->RestartPeer(Other(GetParam()));
+      }
+    }
+  }
+}
+
 TEST_P(BehindAWall, AssociationIsExposedOnlyIfAMachineCannotReachThePeerFromTheAddressThatItTakes) {
   Form(2);
   site_->Run(5s);

@@ -11,27 +11,35 @@ constexpr Duration kUnaskedFaultLasts = 140s;  // longer than the check of the w
 constexpr Duration kSoundPairIsProtectedWithin = 5s;
 constexpr Duration kBetweenLooksAtVerdict = 20ms;
 
-// That of the way in is minutes, and does not count once an operator has had the check made again.
+// That of the way in is minutes, and does not count once an operator has had the check made again. That of
+// adoption is longer still, and no fault here strikes only a machine's use of its mate's address.
 Duration LongestStatedAge(const Site& site) {
   const pair::Verdict verdict = site.primary()->gateway()->status().verdict;
   Duration longest{};
   for (const Side side : kSides) {
     pair::Findings findings = verdict.of(side);
     if (site.plan.asks_for_trials) findings.Set(pair::Check::kWayIn, {});
+    findings.Set(pair::Check::kAdoption, {});
     for (const pair::Finding& finding : findings.list()) longest = std::max(longest, finding.lasts());
   }
   return longest;
 }
 
+bool HasAllAssociations(const Site& site) {
+  return std::ranges::all_of(site.peers, [](const Peer& peer) { return peer.association() != nullptr; });
+}
+
 void AwaitAssociations(Site& site) {
-  const auto is_established = [](const Peer& peer) { return peer.association() != nullptr; };
   const Instant limit = site.run.now() + 90s;
-  while (!std::ranges::all_of(site.peers, is_established) && site.run.now() < limit)
-    site.run.Until(site.run.now() + 100ms);
+  while (!HasAllAssociations(site) && site.run.now() < limit) site.run.Until(site.run.now() + 100ms);
 }
 
 std::string WhyUnprotected(const Site& site) {
   return site.primary() != nullptr ? site.primary()->gateway()->status().why_unprotected : "it has no primary";
+}
+
+bool IsUnprotected(const Site& site) {
+  return site.primary() == nullptr || site.primary()->gateway()->status().verdict.is_unprotected();
 }
 
 }  // namespace
@@ -77,10 +85,14 @@ void Faults::CrashBehindLatentFault() {
   least_length_ = 0s;
   if (site_.plan.asks_for_trials && machine->gateway() != nullptr) machine->gateway()->AskForTrials();
 
+  // Some tests need an association, so they may stay untested while those keep ending. None may fail.
+  Instant testable_since = run_.now();
   for (Instant unprotected_at = run_.now(); run_.now() < ends; run_.Until(run_.now() + kBetweenLooksAtVerdict)) {
+    if (!HasAllAssociations(site_)) testable_since = run_.now();
     if (!WhyUnprotected(site_).empty()) {
-      run_.Require(fault != nullptr || run_.now() < ends - lasts + kSoundPairIsProtectedWithin,
-                   "a sound pair says that {}", WhyUnprotected(site_));
+      const Instant since = IsUnprotected(site_) ? ends - lasts : testable_since;
+      run_.Require(fault != nullptr || run_.now() < since + kSoundPairIsProtectedWithin, "a sound pair says that {}",
+                   WhyUnprotected(site_));
       unprotected_at = run_.now();
     } else if (run_.now() > unprotected_at + LongestStatedAge(site_)) {
       run_.Require(fault != &Faults::ReloadAlone, "machines that differ say that they are protected");

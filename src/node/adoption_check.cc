@@ -1,0 +1,184 @@
+#include "node/adoption_check.h"
+
+#include "base/promise.h"
+#include "sctp/multihoming/routes.h"
+
+namespace hitless::node {
+namespace {
+
+// A trial moves the address twice, and an EVPN fabric takes five moves in three minutes for a duplicate (RFC 7432).
+constexpr Duration kBetweenAdoptionTrials = 10min;
+constexpr Duration kAdoptionProofLasts = kBetweenAdoptionTrials + 30s;
+// A trial that fails costs the peers a timeout. With RFC 9260's timers they repeat themselves after 1 s and 3 s.
+constexpr Duration kLeastPauseOfTrials = 3500ms;
+constexpr Duration kBetweenLooksAtWays = 100ms;
+constexpr Duration kBetweenQuestions = 4ms;
+constexpr Duration kAskAgainAfter = 16ms;
+constexpr Duration kPatienceAfterMove = 100ms;
+constexpr size_t kQuestionsPerStep = 64;
+constexpr size_t kMostOpenQuestions = 256;
+constexpr int kAnswersOfLivePeer = 3;
+
+bool TakesBothAddresses(const PeerTable::Peer& peer) { return peer.is_required && !peer.unheard; }
+
+bool AnswersBothMachines(const PeerTable::Peer& peer, const PeerTable::Way& way) {
+  return TakesBothAddresses(peer) && !peer.may_hold_answers && std::ranges::all_of(kSides, [&](Side side) {
+           return way.rows[0].latest(side).value_or(pair::Outcome::kSilent) != pair::Outcome::kSilent;
+         });
+}
+
+}  // namespace
+
+// A primary of 2.0.1 would refuse a switchover for a failure, and so stop the upgrade half-way.
+bool AdoptionCheck::HasTrials() const {
+  if (context_.mate.format() < FormatLevel::k3_0) return false;
+  return context_.steering.shadows() || (context_.steering.both_adopt() && !context_.config.pair.moves_by_hook);
+}
+
+bool AdoptionCheck::IsProven() const {
+  return evidence_ == Evidence::kSound && proven_at_ >= requested_at_ &&
+         context_.watch.AwakeSince(proven_at_) <= kAdoptionProofLasts;
+}
+
+void AdoptionCheck::AskForTrial() {
+  requested_at_ = context_.watch.awake();
+  next_trial_at_ = looked_at_ = kLongAgoAwake;
+  if (state_ == State::kOnTrial) Begin(State::kOnTrial);  // What it has found so far is older than the request.
+}
+
+void AdoptionCheck::Step(const sctp::Store& store, bool may_try, Duration round_trip) {
+  may_try = may_try && HasTrials();
+  const bool has_address = context_.steering.shadows() || context_.steering.loan().draws();
+  if (!may_try || (state_ == State::kOnTrial && !has_address)) Abandon();
+  if (state_ == State::kIdle || state_ == State::kAsking) Look(may_try);
+  if (state_ == State::kAsking && has_address) Begin(State::kOnTrial);
+  if (state_ == State::kOnTrial || state_ == State::kDryRun) Continue(store, round_trip);
+}
+
+void AdoptionCheck::Look(bool may_try) {
+  const AwakeTime now = context_.watch.awake();
+  if (now < looked_at_ + kBetweenLooksAtWays * table_.slowdown()) return;
+  looked_at_ = now;
+  bool has_new_way = false;
+  bool can_try = false;
+  is_needed_ = false;
+  if (context_.steering.is_plain()) return;
+  for (const auto& [key, peer] : table_.peers) {
+    is_needed_ |= TakesBothAddresses(peer);
+    for (const PeerTable::Way& way : peer.ways) {
+      const bool is_testable = may_try && AnswersBothMachines(peer, way);
+      can_try |= is_testable;
+      has_new_way |= is_testable && !way.is_tried_from_mates_address;
+    }
+  }
+  const bool is_due = !IsProven() || now >= proven_at_ + kBetweenAdoptionTrials;
+  state_ = is_due && can_try && now >= next_trial_at_ ? State::kAsking : State::kIdle;
+  if (!is_due && has_new_way) Begin(State::kDryRun);
+}
+
+void AdoptionCheck::Begin(State state) {
+  state_ = state;
+  began_at_ = context_.watch.now();
+  was_answered_ = false;
+  unasked_.clear();
+  questions_.clear();
+  for (auto& [key, peer] : table_.peers) {
+    for (PeerTable::Way& way : peer.ways) {
+      if (state == State::kOnTrial) way.is_tried_from_mates_address = false;
+      if (AnswersBothMachines(peer, way) && !way.is_tried_from_mates_address) unasked_.emplace_back(key, way.remote);
+    }
+  }
+}
+
+void AdoptionCheck::Continue(const sctp::Store& store, Duration round_trip) {
+  const AwakeTime now = context_.watch.awake();
+  if (questions_.empty() && unasked_.empty()) return End(/*has_failed=*/false);
+  if (now < stepped_at_ + kBetweenQuestions) return;
+  stepped_at_ = now;
+  for (size_t left = kQuestionsPerStep; left > 0 && !unasked_.empty() && questions_.size() < kMostOpenQuestions;
+       --left) {
+    questions_.try_emplace(unasked_.back(), Question{.first_asked_at = now});
+    unasked_.pop_back();
+  }
+  const Duration patience = context_.config.pair.address_move + kPatienceAfterMove + 2 * round_trip;
+  size_t left = kQuestionsPerStep;
+  for (auto next = questions_.begin(); next != questions_.end();) {
+    auto& [key, question] = *next;
+    bool is_open = now < question.first_asked_at + patience;
+    if (!is_open && question.answers_to_own_address >= kAnswersOfLivePeer) return End(/*has_failed=*/true);
+    if (is_open && left > 0 && now >= question.asked_at + kAskAgainAfter) {
+      --left;
+      is_open = Ask(store, key, /*from_both=*/std::exchange(question.asked_at, now) != kLongAgoAwake);
+    }
+    next = is_open ? std::next(next) : questions_.erase(next);
+  }
+}
+
+// Returns false if there is nothing to ask any more.
+bool AdoptionCheck::Ask(const sctp::Store& store, const WayKey& key, bool from_both) {
+  const auto peer = table_.peers.find(key.first);
+  if (peer == table_.peers.end()) return false;
+  const sctp::Tcb* const tcb = FindEstablished(store, peer->second.association, peer->second.name);
+  if (tcb == nullptr) return false;
+  const auto ask_as = [&](Side side) {
+    bool has_route = false;
+    for (const sctp::Route& route : sctp::RoutesToProbe(context_.config.sctp, side, *tcb)) {
+      if (route.remote != key.second) continue;
+      has_route = true;
+      prober_.Ask(store, *tcb, route, context_.watch.now(), /*full_size=*/false);
+    }
+    return has_route;
+  };
+  if (from_both) ask_as(context_.config.pair.side);
+  return ask_as(Other(context_.config.pair.side));
+}
+
+void AdoptionCheck::OnAnswer(const sctp::Prober::Answer& answer, bool is_direct) {
+  const auto found = questions_.find({PeerTable::KeyOf(answer.peer), answer.remote});
+  if (found == questions_.end() || answer.stateless || answer.asked_at < began_at_) return;
+  if (!answer.from_mates_address) return void(++found->second.answers_to_own_address);
+  if (state_ == State::kOnTrial && !is_direct) return;
+  const auto peer = table_.peers.find(found->first.first);
+  PeerTable::Way* const way = peer != table_.peers.end() ? peer->second.WayTo(answer.remote) : nullptr;
+  if (way != nullptr) way->is_tried_from_mates_address = true;
+  was_answered_ = true;
+  questions_.erase(found);
+}
+
+// Trials that no operator has asked for grow rarer while they keep being needed.
+void AdoptionCheck::End(bool has_failed) {
+  const AwakeTime now = context_.watch.awake();
+  if (state_ == State::kDryRun) {
+    if (has_failed) evidence_ = Evidence::kDoubted;
+    return Abandon();
+  }
+  const bool was_routine = !has_failed && was_answered_ && evidence_ == Evidence::kSound;
+  pause_ = was_routine ? kLeastPauseOfTrials : std::clamp(2 * pause_, kLeastPauseOfTrials, kBetweenAdoptionTrials);
+  next_trial_at_ = now + pause_;
+  if (has_failed || was_answered_) evidence_ = has_failed ? Evidence::kFailed : Evidence::kSound;
+  if (!has_failed && was_answered_) proven_at_ = now;
+  state_ = State::kIdle;
+  Abandon();
+}
+
+// A trial that is broken off shows nothing.
+void AdoptionCheck::Abandon() {
+  constexpr Duration kPauseAfterBreak = 500ms;
+  if (std::exchange(state_, State::kIdle) == State::kOnTrial)
+    next_trial_at_ = context_.watch.awake() + kPauseAfterBreak;
+  unasked_.clear();
+  questions_.clear();
+}
+
+pair::Finding AdoptionCheck::finding() const {
+  using enum pair::Result;
+  if (!is_needed_ || !context_.mate.alive()) return {};
+  const Duration age = context_.watch.AwakeSince(proven_at_);
+  // A command that has asked for a trial waits while this is a flaw. Otherwise it must not bar planned work.
+  const bool is_awaited = HasTrials() && next_trial_at_ == kLongAgoAwake && proven_at_ < requested_at_ &&
+                          context_.watch.AwakeSince(requested_at_) < kPromisedStall;
+  if (evidence_ == Evidence::kFailed) return {kFailed, age, kAdoptionProofLasts};
+  return {IsProven() ? kPassed : is_awaited ? kUntested : kNothingToTest, age, kAdoptionProofLasts};
+}
+
+}  // namespace hitless::node

@@ -31,3 +31,4 @@
 | `notices`, its last step | `WalResumed` comes once after a power cut of both machines. | `Lost` comes once, and `WalResumed` never. | It demands the new notice as exactly. |
 | `moved-arbiter` | After the arbiter has moved beside a full disk, a power cut of both ends no association. | A crash of both processes ends none. | It still demands that the move leaves the WAL resumable. `moved-arbiter-alone` keeps the power cut. |
 | `sim.known_bug_late_rejection` and `sim.known_bug_spare_waits_for_a_side` | A pinned seed fails. | Deleted. `NatBeforeTheStandby.RejectionThatHasWaitedInTheLink*` and `Pair.DisplacedNodeFindsARecord*` play their histories, and pass. | Both bugs are mended, and both seeds had been redrawn. |
+| `sim.known_bug_deaf_standby` and `sim.known_bug_deaf_standby_ends_a_call`, now `sim.drops_a_deaf_standby_*` | Each seed fails. | Each passes. | They are the same seeds. |

@@ -305,7 +305,9 @@ void PeerProbes::AskAnybody(const sctp::Store& store) {
   Duration routine = packets >= packets_spent_ + kPacketsPerProbe ? 2 * kPauseInInquiry : kPauseIfIdle;
   if (is_overdue) routine = is_cut_off ? kPauseIfCutOff : kPauseIfNobodyAnswers;
   const bool is_due = watch.AwakeSince(asked_at_) >= (is_brisk ? kPauseInInquiry : routine);
-  if (!counts || (!is_due && !is_hurried_)) return;
+  // Where silence would not count against this machine, an answer still speaks for it in a race with its mate.
+  const bool calls_witnesses = context_.membership.witnesses().in_doubt();
+  if (counts ? !is_due && !is_hurried_ : !(calls_witnesses && is_hurried_ && can_send())) return;
   // Rounds out of turn must not put off the verdict, however many there are.
   if (is_due || !unanswered_) asked_at_ = watch.awake();
   if (is_due && is_overdue) {
@@ -318,7 +320,6 @@ void PeerProbes::AskAnybody(const sctp::Store& store) {
   packets_spent_ = std::min(packets, packets_spent_ + kPacketsPerProbe);
 
   // A lone peer is asked several times, or a few lost packets in a row would pass for a cut.
-  const bool calls_witnesses = context_.membership.witnesses().in_doubt();
   bool has_asked = false, is_sure = false;
   for (size_t left = std::exchange(is_hurried_, false) || is_brisk ? kPeersInInquiry : 1; left > 0; --left) {
     Peer* const peer = NextInTurn(store, last_asked_);

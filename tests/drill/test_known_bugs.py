@@ -100,6 +100,6 @@ def test_former_store_begins_no_lineage_beside_a_later_one(seed):
     simulate("resets", seed)
 
 
-@pytest.mark.parametrize("seed", [known("wrong-node-wins", 2703302763, shows=" stalled for ")])
+@pytest.mark.parametrize("seed", [mended(2703302763)])
 def test_deaf_standby_takes_no_role_just_after_the_only_handshake(seed):
     simulate("cuts", seed)

@@ -20,6 +20,10 @@ add_test(NAME sim.bears_an_arbiter_put_back_at_any_time COMMAND hitless-sim --cl
          --reach "fault: arbiter rolled back past a takeover")
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
+# The standby goes deaf just after the first handshake, while the primary's probes would count for nothing.
+foreach(seed 2703302763 2704354927)
+  add_test(NAME sim.drops_a_deaf_standby_${seed} COMMAND hitless-sim --class cuts --settings varied --mid-upgrade --seed ${seed})
+endforeach()
 add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --seeds 200)
 add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class ports --seeds 100)
 add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --class verdicts --seeds 150 --reach
@@ -122,11 +126,8 @@ known_stall(sim.known_bug_memory_alone memory-alone 3)
 add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall mute-holder --seeds 200)
 
 # Each of these has one known seed. If a change of the core makes that pass, see whether the trace still has its history.
-add_test(NAME sim.known_bug_deaf_standby COMMAND hitless-sim --class cuts --settings varied --mid-upgrade --seed 2703302763 --known-bug " stalled for ")
 add_test(NAME sim.known_bug_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --mid-upgrade --seed 2707081292
          --known-bug "a sound pair says that")
-add_test(NAME sim.known_bug_deaf_standby_ends_a_call COMMAND hitless-sim --class cuts --settings varied --mid-upgrade --seed 2704354927
-         --known-bug "ended by timeout, which nobody asked for")
 add_test(NAME sim.known_bug_power_cut_in_a_storm COMMAND hitless-sim --class storms --settings varied --mid-upgrade --seed 2707097556
          --known-bug "ended by timeout, which nobody asked for")
 add_test(NAME sim.known_bug_lone_primary_withholds COMMAND hitless-sim --class bare --settings varied --mid-upgrade --seed 2704242039

@@ -135,22 +135,22 @@ AdminReply Lookout::Reload(const std::string& body) try {
     return AdminReply::Error(
         409, fmt::format("{} differs from the pair's files in: {}", known.file.string(), fmt::join(unlike, ", ")));
   }
-  if (request.at("dry_run") == false && !ReloadAndWait())
-    return AdminReply::Error(409, "the spare is busy, and has yet to read its files; try again");
-  return {.body = "{}"};
+  const absl::Status status = request.at("dry_run") == false ? ReloadAndWait() : Arbiters().Connect(*pairs);
+  return status.ok() ? AdminReply{.body = "{}"} : AdminReply::Error(409, std::string(status.message()));
 } catch (const nlohmann::json::exception& error) {
   return AdminReply::Error(400, error.what());
 }
 
 // The operator may change the files again as soon as the command has answered.
-bool Lookout::ReloadAndWait() {
+absl::Status Lookout::ReloadAndWait() {
   constexpr Duration kPatience = 8s;
   const uint64_t asked = ++reloads_asked_;
   for (const Instant give_up = Now() + kPatience; reloads_done_ < asked; std::this_thread::sleep_for(10ms)) {
-    if (const std::lock_guard lock(mutex_); serving_) return true;  // It reads them when it is idle again.
-    if (Now() > give_up) return false;
+    if (const std::lock_guard lock(mutex_); serving_) return absl::OkStatus();  // It reads them when it is idle again.
+    if (Now() > give_up) return absl::UnavailableError("the spare is busy, and has yet to read its files; try again");
   }
-  return true;
+  const std::lock_guard lock(mutex_);
+  return last_reload_;
 }
 
 absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals) {
@@ -180,6 +180,8 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
       const absl::Status status = adopt(ReadAllFiles(repertoire_));
       status.ok() ? log_.Write(Severity::kInfo, "reloaded", "Read the configurations again.")
                   : log_.Write(Severity::kAlarm, "reload_refused", std::string(status.message()));
+      const std::lock_guard lock(mutex_);
+      last_reload_ = status;
       reloads_done_ = asked;
     }
     for (const Arbiters::Answer& answer : answers) {

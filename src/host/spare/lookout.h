@@ -25,7 +25,7 @@ class Lookout {
  private:
   void AdmitCallersOf(const std::vector<Config>& pairs);  // to the admin port
   AdminReply Reload(const std::string& body);
-  bool ReloadAndWait();
+  absl::Status ReloadAndWait();
   bool PrepareClaim(Side side, const pair::Spare::Claim& claim);
   std::string StatusJson() const;
   std::string Metrics() const;
@@ -37,6 +37,7 @@ class Lookout {
   mutable Mutex mutex_;
   std::optional<pair::Spare::Place> serving_;
   UnservedSpools spools_;
+  absl::Status last_reload_;
   std::atomic<size_t> pairs_in_sight_ = 0;
   std::atomic<uint64_t> reloads_asked_ = 0;
   std::atomic<uint64_t> reloads_done_ = 0;

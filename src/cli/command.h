@@ -143,8 +143,9 @@ Outcome PrintDerivedKey(const std::filesystem::path& pair_key_file, std::string_
 
 struct FleetOptions {
   host::ArbiterConfig etcd;
-  std::string pairs = "*";        // a shell pattern
-  std::filesystem::path key_dir;  // for the commands that need each pair's admin key
+  std::string pairs = "*";          // a shell pattern
+  std::filesystem::path key_dir;    // for the commands that need each pair's admin key
+  std::filesystem::path inventory;  // the names of the pairs that there should be, one to a line
 };
 Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format);
 Outcome FleetFind(const FleetOptions& options, const std::string& peer, Format format);

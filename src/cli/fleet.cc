@@ -4,6 +4,7 @@
 #include <fnmatch.h>
 
 #include <atomic>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -23,6 +24,20 @@ absl::Status AddNode(const host::arbiter::Machine& machine, FleetMember& member)
   member.pair.nodes.push_back(
       {machine.name, {admin->first.ToString(), admin->second, member.key, member.name + "/" + machine.name}});
   return absl::OkStatus();
+}
+
+// etcd knows nothing of a pair that has never started, or that has been down since etcd was wiped or restored.
+absl::StatusOr<std::vector<std::string>> ReadInventory(const std::filesystem::path& path) {
+  std::vector<std::string> names;
+  if (path.empty()) return names;
+  std::ifstream file(path);
+  for (std::string name; file >> name;) {
+    if (!IsSafeName(name))
+      return absl::InvalidArgumentError(path.string() + " must have nothing but the names of pairs, one to a line");
+    names.push_back(name);
+  }
+  if (!file.eof()) return absl::InvalidArgumentError("cannot read " + path.string());
+  return names;
 }
 
 }  // namespace
@@ -50,8 +65,12 @@ void FleetMember::Refresh() {
 }
 
 absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options) {
-  const auto records = host::arbiter::ListPairs(host::ArbiterPart({.arbiter = options.etcd}));
+  const absl::StatusOr<std::vector<std::string>> inventory = ReadInventory(options.inventory);
+  if (!inventory.ok()) return inventory.status();
+  auto records = host::arbiter::ListPairs(host::ArbiterPart({.arbiter = options.etcd}));
   if (!records.ok()) return records.status();
+  for (const std::string& name : *inventory)
+    records->emplace(name, absl::NotFoundError("it is in the inventory, but etcd has no record of it"));
   std::vector<FleetMember> fleet;
   for (const auto& [name, record] : *records) {
     if (fnmatch(options.pairs.c_str(), name.c_str(), 0) != 0) continue;

@@ -128,6 +128,8 @@ Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format
   Json pairs = Json::array();
   for (const auto& [health, row] : rows) pairs.push_back(row);
   format == Format::kJson ? PrintJson(pairs) : PrintFleet(pairs);
+  if (options.inventory.empty())
+    fmt::print(stderr, "A pair of which etcd has no record is not listed. Give --inventory to find those.\n");
   if (format == Format::kText && !spares.empty()) {
     fmt::print("\n");
     PrintSpares(spares, format);

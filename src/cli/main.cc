@@ -361,8 +361,10 @@ class CommandLine {
       return command;
     };
     const auto name = [&](CLI::App* command) {
-      return Option(command, "--name", "NAME", mailbox_.names, "These messages")
+      return Option(command, "--name", "NAME,...", mailbox_.names, "These messages")
           ->delimiter(',')
+          ->expected(1)
+          ->take_all()
           ->allow_extra_args(false);
     };
     CLI::App* list = add("list", "List the messages that are set aside.");
@@ -432,6 +434,8 @@ class CommandLine {
           return std::string(password.status().message());
         });
     command->add_flag("--etcd-in-clear", etcd.password_may_be_clear, "Let it cross the network without TLS");
+    Option(command, "--inventory", "FILE", fleet_.inventory, "The pairs that there should be, one name to a line")
+        ->envname("HITLESS_INVENTORY");
     Option(command, "--pairs", "PATTERN", fleet_.pairs, "Only pairs whose names match")->capture_default_str();
     return WithJson(command);
   }

@@ -29,9 +29,14 @@ Its old UEs so learn of the restart only when they next send, and handovers to i
 
 Open5GS 2.8.0 (5a4a14e) and UERANSIM 3.4.0, both unchanged, with the gNB on Linux's SCTP. Three UEs were registered when the AMF was killed. A second later three more started, and the old ones sent a deregistration, after which they register again.
 
-| what is killed | what follows | all six are registered |
+| what is killed | what follows | when they are registered |
 | --- | --- | --- |
-| the AMF, with a cold twin | The Reset leaves after 0.07 s, and is ignored. 3 s later the old UEs are released. | 3.4 s after the kill |
+| the AMF, with a cold twin | The Reset leaves after 0.07 s, and is ignored. 3 s later the old UEs are released. | All six, 3.3, 3.4 and 3.4 s after the kill in three runs. Nothing was set aside. |
+| the AMF and its sidecar, beside a second AMF | The gateway shuts the association down after 4.0 to 4.1 s (`absent_after_ms`). | New UEs that began 5 s after the kill: 0.1 s later, at the other AMF. |
+| the same | | **New UEs that began 1 s after the kill: 27 s after it.** Their requests went to the dead AMF, and a UE tries again only after T3510 and T3511, which are 25 s. |
+| the same | | **The old UEs: not within 35 s.** UERANSIM keeps their connections to the AMF that it has removed, and logs "AMF context not found". Its code does so at any end of an association. |
+
+So a pool serves again after 4 s, but a twin serves sooner and loses no request. A first run with the pool showed nothing, since it killed the AMF that the gNB had not chosen.
 
 With the gNB under `hitless exec` instead, and killed, Open5GS took our Reset, dropped its three UE connections and acknowledged it. The successor was set up 0.09 s after the kill, and three new UEs registered.
 

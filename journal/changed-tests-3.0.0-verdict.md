@@ -11,3 +11,7 @@
 | `test_a_spool_is_reported_as_soon_as_*`, `*_is_not_called_protected_in_json`, `sim.known_bug_half_open_association` | Expected failures. | They pass. The first can no longer be skipped. | The assertions and the seed are the same. |
 | The simulator's "a sound pair says that", and `sim.known_bug_sound_pair_unprotected` | A sound pair has no flaw after 5 s. | It has no failed check after 5 s, and no untested one once every peer has had an association for 5 s. The seed passes. | Where associations last, it is the same. While they keep ending, a peer that takes one address cannot be tested, and the verdict now says so. |
 | `test_pair_is_not_protected_once_the_router_begins_to_refuse_a_route` | Expected failure: a refusal shows within 2 s, unasked. | Deleted. | No design can do that without diverting traffic every 2 s. `test_repeated_trials_*`, `test_drain_tries_the_route_*` and `test_status_tries_a_route_*` demand that it shows within the stated age, and when asked. |
+| `SteeringHook.KnownBugThatHasBrokenSinceItsLastRunIsReported` | Expected failure: a broken hook is reported within 3 s. | `HostChanges.HookThatHasBrokenSinceItsLastRunIsReported` demands the same of a hook that is declared to know `check`. | No other hook can be run without harm. For those the pair no longer says "protected", which `test_steering_hook.py` demands. |
+| `EveryKey.ChangesTheSettings` | Each key of a file without a hook changes the settings. | The file has a hook. | The new key needs one. Every key is still tried. |
+| The simulator's `LongestStatedAge` | It waits for the longest age of any check before it crashes a machine. | It leaves out the new check `adoption`. | The wait is as short as before. With that check's ten minutes, no crash would be made. |
+| `Roll.*` in `tests/cli` | Their stand-in for a gateway had no `why_not_stop`, like 1.0.0. | It has. | The assertions are the same. |

@@ -34,6 +34,7 @@ class Examination {
     config.self().interfaces.empty() ? CheckUnmanagedHost() : CheckKernel();
     if (config.bgp) CheckRouting();
     CheckAdoption();
+    CheckHook();
     CheckDisk();
     CheckFiles();
     CheckLocalUsers();
@@ -152,6 +153,18 @@ class Examination {
            Verdict::kWarning,
            config_.node.pair.moves_by_hook ? "it is never tried where a hook moves the addresses; rehearse a takeover"
                                            : "the mate's address cannot be tried just now");
+  }
+
+  void CheckHook() {
+    const Json check = self().OwnCheck("hook");
+    if (check.is_null()) return;
+    if (check.at("result") == "failed")
+      return Note("hook", Verdict::kFailed, "it fails; `hook_failed` in the gateway's log says how");
+    Expect(
+        "hook", check.at("result") == "passed", "it has passed its `check`", Verdict::kWarning,
+        check.at("result") == "untested"
+            ? "its `check` has yet to end"
+            : "it is not tried between takeovers; give it the verb `check`, and set steering.hook_check_interval_ms");
   }
 
   void CheckDisk() {

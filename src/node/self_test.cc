@@ -231,7 +231,7 @@ void SelfTest::Measure(pair::Findings& findings) const {
   findings.Set(Check::kWayIn, way_in_.finding());
   findings.Set(Check::kAdoption, adoption_.finding());
   findings.Note(Check::kBfd, !host_.bfd);
-  if (context_.config.pair.moves_by_hook) findings.Note(Check::kHook, !host_.hook);
+  if (context_.config.pair.moves_by_hook) findings.Set(Check::kHook, FindingOfHook());
   if (has_sound_routers() && paired_as_ == pair::Role::kPrimary) findings.Set(Check::kOwnRoute, own_route_.finding());
   if (host_.route) return findings.Note(Check::kRoute, false, context_.watch.now() - host_.route_proven_at);
   if (host_.between_route_trials == 0s) return;
@@ -242,6 +242,16 @@ void SelfTest::Measure(pair::Findings& findings) const {
   // While no trial can be made the pair is unprotected anyway, and this must not forbid stopping the machine at fault.
   const pair::Result otherwise = MayTryRoute() ? pair::Result::kUntested : pair::Result::kNothingToTest;
   findings.Set(Check::kRoute, {is_fresh ? pair::Result::kPassed : otherwise, age, lasts});
+}
+
+pair::Finding SelfTest::FindingOfHook() const {
+  using enum pair::Result;
+  constexpr Duration kLongestHookCheck = 10s;  // and the one before it
+  const Duration age = context_.watch.now() - host_.hook_checked_at,
+                 lasts = host_.between_hook_checks + kLongestHookCheck;
+  if (host_.hook) return {kFailed, age, lasts};
+  if (host_.between_hook_checks == 0s) return {kNothingToTest, age, 0s};
+  return {age <= lasts && host_.hook_checked_at >= route_doubted_at_ ? kPassed : kUntested, age, lasts};
 }
 
 // A trial draws the mate's traffic, so both machines must reach the peers.

@@ -28,8 +28,10 @@ struct HostFaults {
   bool diverts = false;  // the packets for that address, while it tries the route
   // It has yet to move an address or to probe the segment, as it was asked to. Any program can hold the kernel's locks.
   bool steers_late = false;
-  bool hook = false;         // Its last run has failed.
+  bool hook = false;         // Its last run, or its last check, has failed.
   bool awaits_hook = false;  // to bring this machine's own address here
+  Instant hook_checked_at = kLongAgo;
+  Duration between_hook_checks{};  // zero if it has none
   Instant route_proven_at = kLongAgo;
   Duration between_route_trials{};  // zero if it needs no such route
 };
@@ -83,6 +85,7 @@ class SelfTest {
   bool HasLentAddress(Side side) const;  // to us, a moment ago, for the test of a Wall
   bool CanProbe() const;
   bool MayTryRoute() const;
+  pair::Finding FindingOfHook() const;
   bool has_sound_routers() const { return !host_.bfd && (host_.route || host_.between_route_trials > 0s); }
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.is_late(); }
   bool tests_applications() const {

@@ -30,7 +30,7 @@ group = {default = {}, b = {}}
 ports = {}
 failover = {}
 link = {}
-steering = {}
+steering = {hook = "c"}
 wal = {}
 kernel = {}
 limits = {}

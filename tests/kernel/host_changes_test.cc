@@ -151,22 +151,30 @@ TEST_P(HostChanges, HookThatFailsIsReportedAndHasTakenNothing) {
   unlink(mended.c_str());
 }
 
-// journal/bug-steering-hook-is-trusted.md
-// Fails with: goes unseen
-TEST(SteeringHook, KnownBugThatHasBrokenSinceItsLastRunIsReported) {
+TEST_P(HostChanges, HookThatHasBrokenSinceItsLastRunIsReported) {
   const std::string broken = testing::TempDir() + "broken-" + std::to_string(getpid());
-  Config config;
-  config.service[0] = {*IpNetwork::Parse("192.0.2.1/24")};
+  Config config = ConfigOf(Side::kA);
   config.hook = {"sh", "-c", "test ! -e $0", broken};
-  Fence fence(config);
-  fence.Claim(Side::kA, true);
-  RecordedLog log;
-  const Hook hook(config, fence, log);
-  while (!hook.HasTaken(Side::kA)) std::this_thread::sleep_for(10ms);
+  config.hook_check_interval = 1s;
+  auto a = Start(config);
+  a->HoldAddresses(Side::kA, true);
+  ASSERT_TRUE(Eventually([&] { return !a->awaits_hook() && a->hook_checked_at() != kLongAgo; }));
   std::filesystem::create_directory(broken);
   std::this_thread::sleep_for(3s);
-  EXPECT_TRUE(hook.has_failed()) << "it goes unseen";
+  EXPECT_TRUE(a->hook_fails()) << "it goes unseen";
   std::filesystem::remove(broken);
+}
+
+TEST_P(HostChanges, HooksCheckThatHangsHoldsUpNeitherATakeNorTheExit) {
+  Config config = ConfigOf(Side::kA);
+  config.hook = {"sh", "-c", "[ $1 != check ] || sleep 60", "hook"};
+  config.hook_check_interval = 1s;
+  const Instant began_at = Now();
+  auto a = Start(config);
+  a->HoldAddresses(Side::kA, true);
+  EXPECT_TRUE(Eventually([&] { return !a->awaits_hook(); }));
+  a.reset();
+  EXPECT_LT(Now() - began_at, kHookTimeLimit);
 }
 
 TEST_P(HostChanges, HookTakesTheMatesAddressBeforeItTakesItsOwnAgain) {

@@ -30,6 +30,13 @@ TEST_F(PairWithAHook, StandbyWhoseHookFailsCouldNotReplaceThePrimary) {
   EXPECT_FALSE(status().verdict.AllowsStopping(Side::kA));
 }
 
+TEST_F(PairWithAHook, HookThatCannotBeCheckedIsACaveatAndBarsNothing) {
+  pair_.reaches_mate = [](Side, size_t) { return true; };
+  pair_.RunFor(1s);
+  EXPECT_EQ(status().verdict.Caveats().at(0).name, "hook-untested");
+  EXPECT_TRUE(status().verdict.AllowsStopping(Side::kA));
+}
+
 TEST_F(PairWithAHook, PrimaryReceivesAtItsMatesAddressUntilTheMatesHookHasTakenIt) {
   pair_.Kill(Side::kB);
   pair_.RunFor(1s);

@@ -234,6 +234,8 @@ void ReadPair(Section& file, Config& config) {
     section.Read("adoption", pair.adoption);
     section.Read("shadowing", pair.shadowing);
     section.Read("hook", config.kernel.hook);
+    if (section.Read("hook_check_interval_ms", config.kernel.hook_check_interval, 1s, 1h) && config.kernel.hook.empty())
+      section.Reject("hook_check_interval_ms", "needs a `hook`");
     pair.adoption |= pair.shadowing;
     pair.moves_by_hook = !config.kernel.hook.empty();
     if (pair.moves_by_hook) pair.address_move += kernel::kHookTimeLimit;

@@ -55,6 +55,9 @@ struct KernelConfig {
   // because only the operator can write it, and a killed gateway runs none. Set it only on such a network. See
   // journal/routed-sites.md.
   std::vector<std::string> hook;
+  // A hook that has broken then shows before a takeover needs it. Off because a hook that does not know the verb
+  // `check` may take it for `release`. Set it for every hook that does. See journal/bug-steering-hook-is-trusted.md.
+  Duration hook_check_interval{};
 
   friend bool operator==(const KernelConfig&, const KernelConfig&) = default;
 };

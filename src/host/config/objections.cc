@@ -1,27 +1,15 @@
 #include "host/config/objections.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "host/system/command.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::host {
 namespace {
 
 using Objections = std::vector<std::string>;
-
-bool CanRun(const std::string& program) {
-  const auto is_program = [](const std::filesystem::path& path) {
-    std::error_code absent;
-    return std::filesystem::is_regular_file(path, absent) && access(path.c_str(), X_OK) == 0;
-  };
-  if (program.find('/') != std::string::npos) return is_program(program);
-  const char* const search = std::getenv("PATH");
-  const std::vector<std::string> folders = absl::StrSplit(search ? search : "/bin:/usr/bin", ':');
-  return std::ranges::any_of(folders,
-                             [&](const std::filesystem::path& folder) { return is_program(folder / program); });
-}
 
 void TryCommand(std::string_view key, const std::vector<std::string>& command, Objections& objections) {
   if (command.empty() || CanRun(command.front())) return;

@@ -54,6 +54,7 @@ kernel::Config KernelPart(const Config& config) {
                          .fence = config.kernel.fence,
                          .shadowing = config.node.pair.shadowing,
                          .hook = config.kernel.hook,
+                         .hook_check_interval = config.kernel.hook_check_interval,
                          .routers = config.self().routers,
                          .bgp_port = config.bgp ? config.bgp->port : uint16_t{0},
                          .bgp_backup = config.bgp && config.node.pair.adoption,

@@ -184,8 +184,15 @@ void Gateway::FollowHost(Instant now) {
        .steers_late = kernel_->IsLate(now),
        .hook = kernel_->hook_fails(),
        .awaits_hook = kernel_->awaits_hook(),
+       .hook_checked_at = kernel_->hook_checked_at(),
+       .between_hook_checks = kernel_->between_hook_checks(),
        .route_proven_at = kernel_->route_proven_at(),
        .between_route_trials = kernel_->route_proven_at() == kLongAgo ? 0s : config_.bgp->trial_interval});
+}
+
+void Gateway::RepeatSlowChecks(Instant now) {
+  node_.TryRoute(now);
+  kernel_->CheckHook();
 }
 
 void Gateway::RepeatRouteTrials(Instant now) {

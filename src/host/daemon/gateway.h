@@ -49,6 +49,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   PeerNetwork& peers() { return peers_; }
   Acceptor& acceptor() { return connections_.acceptor(); }  // for any thread
   std::span<const std::unique_ptr<HeartbeatSocket>> heartbeats() const { return heartbeats_; }
+  void RepeatSlowChecks(Instant now);  // for an operator
   const kernel::Kernel& kernel() const { return *kernel_; }
 
  private:

@@ -115,15 +115,15 @@ class Routes {
 
   // Each only begins a check. The status shows how it ends.
   AdminReply PostTryStandby(const AdminRequest&) {
-    return Begin([](node::Node& node) { node.Recheck(); });
+    return Begin([](Gateway& gateway) { gateway.node().Recheck(); });
   }
   AdminReply PostTryRoute(const AdminRequest&) {
-    return Begin([](node::Node& node) { node.TryRoute(Now()); });
+    return Begin([](Gateway& gateway) { gateway.RepeatSlowChecks(Now()); });
   }
 
-  AdminReply Begin(void (*check)(node::Node&)) {
+  AdminReply Begin(void (*check)(Gateway&)) {
     const auto begun = daemon_.OnLoop([&daemon = daemon_, check] {
-      check(daemon.gateway().node());
+      check(daemon.gateway());
       return true;
     });
     return begun ? AdminReply{.body = "{}"} : Unresponsive();

@@ -24,6 +24,7 @@ struct Config {
   bool shadowing = false;
   // A program and its first arguments, run with "take" or "release" and the addresses; for routed sites.
   std::vector<std::string> hook;
+  Duration hook_check_interval{};  // between its runs with "check"; zero if it does not know that verb
   std::vector<IpAddress> routers;  // with BGP, one for each of our own service addresses
   uint16_t bgp_port = 0;           // where the routing daemon listens, on loopback; zero if there is none
   bool bgp_backup = false;         // see IsBackupFor

@@ -5,6 +5,7 @@
 #include "host/kernel/announcer.h"
 #include "host/kernel/attachment.h"
 #include "host/kernel/hook.h"
+#include "host/kernel/hook_check.h"
 #include "host/kernel/leftovers.h"
 #include "host/kernel/rules.h"
 
@@ -64,6 +65,7 @@ class Managed : public Kernel {
     }
     if (!status.ok()) return status;
     if (!config_.hook.empty()) hook_.emplace(config_, fence_, log_);
+    if (hook_) hook_check_.emplace(config_, log_);
     if (config_.bgp_port != 0) announcer_.emplace(config_, fence_, log_);
     poller_.emplace("kernel", descriptors, [this](Instant now) { return Step(now); });
     return status;
@@ -92,7 +94,12 @@ class Managed : public Kernel {
   Instant route_proven_at() const override { return route_proven_at_; }
   bool diverts() const override { return diverts_; }
   bool IsLate(Instant now) const override { return busy_since_.load() < now - kLateAfter; }
-  bool hook_fails() const override { return hook_ && hook_->has_failed(); }
+  bool hook_fails() const override { return hook_ && (hook_->has_failed() || hook_check_->has_failed()); }
+  Instant hook_checked_at() const override { return hook_check_ ? hook_check_->passed_at() : kLongAgo; }
+  Duration between_hook_checks() const override { return config_.hook_check_interval; }
+  void CheckHook() override {
+    if (hook_check_) hook_check_->RunSoon();
+  }
   bool awaits_hook() const override { return hook_ && !hook_->HasTaken(config_.side); }
   uint64_t interfaces_renewed() const override { return interfaces_renewed_; }
 
@@ -210,6 +217,7 @@ class Managed : public Kernel {
   std::atomic<uint64_t> interfaces_renewed_ = 0;
   Instant look_at_ = kLongAgo;
   std::optional<Hook> hook_;
+  std::optional<HookCheck> hook_check_;
   std::optional<Announcer> announcer_;
   std::optional<Poller> poller_;
 };

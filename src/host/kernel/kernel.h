@@ -51,8 +51,12 @@ class Kernel {
   virtual bool IsLate(Instant /*now*/) const { return false; }
   // Whether this node is a primary without a standby.
   virtual void SetLone(bool /*is_lone*/) {}
-  // The steering hook's last run for some side has failed.
+  // The steering hook's last run for some side has failed, or its last check.
   virtual bool hook_fails() const { return false; }
+  // When its last check that passed had begun, and how far apart they are. That is zero if there are none.
+  virtual Instant hook_checked_at() const { return kLongAgo; }
+  virtual Duration between_hook_checks() const { return 0s; }
+  virtual void CheckHook() {}
   // It has yet to bring this machine's own addresses here.
   virtual bool awaits_hook() const { return false; }
   // How often an interface has been made anew, and set up again.

@@ -1,5 +1,6 @@
 #include "host/system/command.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
@@ -7,13 +8,27 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
+#include <filesystem>
 
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
 
 namespace hitless::host {
+
+bool CanRun(const std::string& program) {
+  const auto is_program = [](const std::filesystem::path& path) {
+    std::error_code absent;
+    return std::filesystem::is_regular_file(path, absent) && access(path.c_str(), X_OK) == 0;
+  };
+  if (program.find('/') != std::string::npos) return is_program(program);
+  const char* const search = std::getenv("PATH");
+  const std::vector<std::string> folders = absl::StrSplit(search ? search : "/bin:/usr/bin", ':');
+  return std::ranges::any_of(folders,
+                             [&](const std::filesystem::path& folder) { return is_program(folder / program); });
+}
 
 absl::Status Spawn(const std::string& program, std::vector<std::string> command, std::optional<int> input, int output,
                    pid_t& child) {

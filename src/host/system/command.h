@@ -11,6 +11,9 @@
 
 namespace hitless::host {
 
+// Whether there is such a program, at that path or on the PATH.
+bool CanRun(const std::string& program);
+
 // Starts a program in a process group of its own, with none of our signal settings, and none of our sockets but
 // `input`. Both of its outputs go to `output`.
 absl::Status Spawn(const std::string& program, std::vector<std::string> command, std::optional<int> input, int output,

@@ -153,6 +153,9 @@ bool IsOfProgram(pid_t thread) {
   return thread == getpid();
 }
 
+// A program that stops after a child's crash may signal that child too, though it has reaped it.
+static bool IsNobody(pid_t thread) { return thread > 0 && kill(thread, 0) != 0 && errno == ESRCH; }
+
 pid_t ProcessOf(const seccomp_notif& call) { return StatusField(ThreadOf(call), "Tgid:"); }
 
 bool AsksForConnection(const seccomp_notif& call) {
@@ -257,7 +260,7 @@ Reach Effects::ReachOf(const seccomp_notif& call) {
     case SYS_tgkill:
     case SYS_rt_sigqueueinfo:
     case SYS_rt_tgsigqueueinfo:
-      return IsOfProgram(IntegerOf(call, 0)) ? Reach::kInside : Reach::kOutside;
+      return IsOfProgram(IntegerOf(call, 0)) || IsNobody(IntegerOf(call, 0)) ? Reach::kInside : Reach::kOutside;
     case SYS_read:
     case SYS_readv:
     case SYS_preadv2:

@@ -132,6 +132,15 @@ TEST_F(FenceTest, SignalToAnotherProgramIsAnEffect) {
   EXPECT_TRUE(IsStopped([] { kill(getppid(), SIGWINCH); }));
 }
 
+TEST_F(FenceTest, SignalToAChildThatHasBeenReapedIsNoEffect) {
+  EXPECT_FALSE(IsStopped([] {
+    const pid_t reaped = fork();
+    if (reaped == 0) _exit(0);
+    waitpid(reaped, nullptr, 0);
+    kill(reaped, SIGWINCH);
+  }));
+}
+
 TEST_F(FenceTest, InheritedPipeLeadsOutsideThoughTheProgramHasBothEnds) {
   int ends[2];
   ASSERT_EQ(pipe(ends), 0);

@@ -6,11 +6,13 @@ into which they were unpacked. Run it as soak_osmocom.py says.
 
 import os
 import re
+import signal
 import time
+from pathlib import Path
 
 import hitless
 import pytest
-from lab import eventually
+from lab import TIMEOUT_S, eventually
 from test_out_of_reach import wrapped
 from test_shapes import ENDS
 
@@ -44,7 +46,19 @@ def options_request(port, number):
     return "\r\n".join([*lines, "", ""]).encode()
 
 
-@pytest.mark.parametrize("end", ["planned restart", "kill of the program", "kill of the sidecar", "power cut"])
+def kill_a_worker(program, start_successor):
+    """Its first process then ends the others."""
+    first = program.child()
+    os.kill(int(Path(f"/proc/{first}/task/{first}/children").read_text().split()[1]), signal.SIGKILL)
+    program.wait(TIMEOUT_S)
+    start_successor()
+
+
+WAYS = {name: ENDS[name] for name in ("planned restart", "kill of the program", "kill of the sidecar", "power cut")}
+WAYS["kill of a worker"] = kill_a_worker
+
+
+@pytest.mark.parametrize("end", WAYS)
 def test_each_held_request_is_answered_once(run, peer, port, aside, tmp_path, end):
     (tmp_path / "k.cfg").write_text(CONFIGURATION % port)
     command = f"{ROOT}/usr/sbin/kamailio -DD -E -f {tmp_path}/k.cfg -Y $(mktemp -d -p {tmp_path})"
@@ -58,7 +72,7 @@ def test_each_held_request_is_answered_once(run, peer, port, aside, tmp_path, en
         peer.send(association, options_request(port, number))
         time.sleep(0.002)
         number % 50 or peer.read_a_little()
-    ENDS[end](first, lambda: run(script, "--finished-by", "answer"))
+    WAYS[end](first, lambda: run(script, "--finished-by", "answer"))
     peer.send(association, options_request(port, COUNT))
     eventually(lambda: COUNT in answered())
     time.sleep(1)  # for a straggler or a repeat to show

@@ -13,3 +13,9 @@
 | `host/block_backups_test.cc` | A backup of the blocks counts only if no primary of 1.0.0 can have followed it. | Deleted with that rule. The tests of backups in `tests/operations` are unchanged. |
 | `operations/test_unsigned_blocks.py` | An unsigned list is not believed, and the pair switches over so that a standby of 2.0.0 applies its own. | Only the first half. Every mate now signs. |
 | `operations/test_idle_spares.py` | `fleet roll` takes the idle spare last, and its last command does not name one in maintenance. | It takes it first, and no command names one in maintenance. |
+| `operations/test_upgrades.py`, the block of an earlier standby | It took one machine of an upgraded pair back. | It upgrades one machine of an earlier pair. The block must take effect as before. |
+| `promises`, `upgrade` and `upgrade-spool` | They went back after a whole upgrade. | The first goes back half-way, with as many faults. The second keeps a machine in maintenance, which leaves the way back open. |
+| `node/compatibility_test.cc` | It pinned the link's types 9 and 10, and the Hello of 1.0.0. | Those types are gone. It pins the Hello of 2.0.1, in both directions. |
+| `sctp/peers_test.cc`, `OneThatVersion1NoLongerLists…` | What a primary of 1.0.0 does not list counts as lifted. | Deleted with that rule. |
+| `host/block_note_test.cc`, `CountsOnlyUntilVersionOne…` | A note is emptied if 1.0.0 has run since, and then takes nothing from an old WAL. | 2.0.1 does the first. The second is demanded of the note that it leaves. |
+| `sctp/path_mtu_test.cc`, `FragmentsStayAsTheyAreBeside…` | No smaller fragments are recorded beside 1.0.0. | Deleted with that switch. |

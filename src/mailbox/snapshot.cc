@@ -19,7 +19,7 @@ Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
 }
 
 bool Snapshot::StepPayloads() {
-  if (auto piece = out_.takes_new_facts() ? store_.releases().NextToRestate(last_release_piece_) : std::nullopt) {
+  if (auto piece = store_.releases().NextToRestate(last_release_piece_)) {
     last_release_piece_ = piece->serial;
     out_.Record(*std::move(piece));
     return true;

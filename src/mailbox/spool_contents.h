@@ -97,7 +97,6 @@ struct KeptLineage {
 struct SpoolListing {
   std::optional<Lineage> offer;  // whose spools the owner can read from this node now
   bool waits = false;            // the machine has some spool, on offer or not
-  bool has_other_voice = false;  // it serves, and its mate can tell the application of that without holding up traffic
   std::vector<KeptLineage> kept;
   std::vector<std::string> awaits;  // the absent machines for which a spool waits
 };

@@ -94,7 +94,7 @@ Wal::Relief Durability::relief() const {
 
 void Durability::TellMateOfDisk() {
   if (!mate_) return;
-  mate_->OnOwnDisk(local_.Report(), /*whole=*/wal() && wal()->state() == WalState::kComplete);
+  mate_->OnOwnDisk(local_.Report());
 }
 
 Instant Durability::EndTurn() {
@@ -164,8 +164,7 @@ void Durability::Describe(pair::Progress& progress) const {
       .is_sound = (wal()->is_whole() && wal()->keeps_up()) || MatesDiskWorksAndCounts(),
       .may_be_sole = is_sole(),
       .hinders_mates_disk = claim_ == Claim::kEndingSole && MateCanShare() && is_slow_to_share,
-      .moves_home = wal()->moves_home(),
-      .needs_relief = !wal()->keeps_up() && !context_.MateIsCurrent() && context_.config.pair.wal_always};
+      .moves_home = wal()->moves_home()};
 }
 
 Unreplicated Durability::unreplicated() const {

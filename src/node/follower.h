@@ -29,7 +29,6 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void RestateFirst(Unreplicated unreplicated);
   // Meanwhile it restates only what a live fact needs.
   void PauseSnapshot(AwakeTime until) { paused_until_ = until; }
-  // For a mate that could not read them.
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
   // Called before a live fact is logged and applied.
@@ -77,8 +76,6 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   // The snapshot's way in.
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
-  // Only a mate has holdings, and only a mate can be of another version.
-  bool takes_new_facts() const override { return !holdings_ || log_.takes_new_facts(); }
   FormatLevel format() const override { return log_.format(); }
   std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t entry) override;
   void Restate(const auto& fact);

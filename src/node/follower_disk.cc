@@ -3,7 +3,6 @@
 namespace hitless::node {
 
 using replication::LogIndex;
-using replication::Position;
 
 void FollowerDisk::OnReport(const link::OnDisk& report) {
   if (report.epoch != context_.membership.term().epoch) return;
@@ -14,27 +13,11 @@ void FollowerDisk::OnReport(const link::OnDisk& report) {
   local_.log().OnReleased(report.released);
 }
 
-void FollowerDisk::OnSaved(const link::Saved& saved) {
-  saved_ = saved;
-  primary_always_ = true;
-  ReadSaved();
-}
-
-void FollowerDisk::OnApplied(Position position) {
-  applied_ = position;
-  local_.SetResumable(has_report_ && primary_always_);
-  if (saved_) return ReadSaved();
+void FollowerDisk::OnApplied() {
+  has_applied_ = true;
+  local_.SetResumable(primary_always_);
   // A primary with memory alone promises no disk, so a successor need not wait for one to have what it inherits.
   if (!primary_always_) local_.mates_disk() = {local_.log().latest()};
-  if (!has_report_) local_.log().OnReleased(local_.log().latest());
-}
-
-// Each batch of such a primary has taken one index.
-void FollowerDisk::ReadSaved() {
-  const LogIndex saved{local_.log().latest().value - (applied_ - std::min(applied_, saved_->position))};
-  local_.log().OnReleased(saved);
-  local_.mates_disk().is_sound = saved_->whole;
-  if (!saved_->given_up) local_.mates_disk().holds = saved;
 }
 
 bool FollowerDisk::EndTurn() {
@@ -51,18 +34,13 @@ std::optional<link::OnDisk> FollowerDisk::PollReport() {
   return std::exchange(told_, report) == report ? std::nullopt : told_;
 }
 
-Position FollowerDisk::settled() const {
-  if (!saved_ || !saved_->given_up || !local_.wal()) return applied_;
-  return {applied_.value - std::min(applied_.value, local_.log().latest() - local_.wal()->Holds())};
-}
-
 bool FollowerDisk::awaits_disk() const {
   const bool has_whole_wal = local_.wal() && local_.wal()->whole_through() > LogIndex{};
   return primary_always_ && !has_whole_wal && !local_.mates_disk().is_sound;
 }
 
 bool FollowerDisk::PollWalNeedless() {
-  return !writes() && applied_ != Position{} && local_.log().replica().whole && !std::exchange(wal_erased_, true);
+  return !writes() && has_applied_ && local_.log().replica().whole && !std::exchange(wal_erased_, true);
 }
 
 }  // namespace hitless::node

@@ -6,7 +6,6 @@
 #include "node/environment.h"
 #include "node/range.h"
 #include "replication/feed.h"
-#include "spool/wal_reach.h"
 
 // The byte stream between the two machines. The follower dials, and speaks first.
 namespace hitless::node {
@@ -26,13 +25,13 @@ struct Hello {
   pair::Network network = pair::Network::kLink;
   bool empty = true;
   replication::Position position;
-  spool::WalReach wal_synced;  // Only version 1 fills it, or heeds it.
   // The follower goes on acknowledging over its former connection until the primary takes this one, so `position` may
-  // have been overtaken. Not for a primary of version 1.
+  // have been overtaken.
   bool moves = false;
   static void Fields(auto& self, auto&& visit) {
+    std::array<uint8_t, 20> unused{};
     visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position,
-          Appended(self.wal_synced), Appended(self.moves));
+          Appended(unused), Appended(self.moves));
   }
 };
 
@@ -41,7 +40,7 @@ struct Facts {
   Epoch epoch;
   replication::Position position;
   ByteView facts;
-  replication::LogIndex index;  // of the log, with this batch; zero from version 1
+  replication::LogIndex index;  // of the log, with this batch
   static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, self.facts, Appended(self.index)); }
 };
 
@@ -49,7 +48,7 @@ struct Acknowledgement {
   static constexpr uint8_t kType = 3;
   Epoch epoch;
   replication::Position position;
-  bool on_disk = false;  // Only for a primary of version 1: the follower's WAL is whole.
+  bool on_disk = false;  // The follower's WAL is whole. No primary reads it.
   static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, Appended(self.on_disk)); }
 };
 
@@ -93,23 +92,6 @@ struct Holdings {
   static void Fields(auto& self, auto&& visit) { visit(self.queues, self.last); }
 };
 
-// In place of OnDisk, between a primary with `wal.always` and its follower if either is of version 1.
-struct Saved {
-  static constexpr uint8_t kType = 9;
-  replication::Position position;  // A successor need not hurry what came up to here onto its own disk.
-  bool whole = false;              // The primary's WAL stands alone, so the follower needs none that it wrote earlier.
-  bool given_up = false;           // The follower is to acknowledge only what its own disk has.
-  friend bool operator==(const Saved&, const Saved&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole, Appended(self.given_up)); }
-};
-
-// From a primary of version 1. It is ignored.
-struct Synced {
-  static constexpr uint8_t kType = 10;
-  pair::WalMark mark;
-  static void Fields(auto& self, auto&& visit) { visit(self.mark); }
-};
-
 // Each node tells the other of its disk. The primary does so before its first batch on a connection.
 struct OnDisk {
   static constexpr uint8_t kType = 11;
@@ -118,7 +100,7 @@ struct OnDisk {
   bool is_sound = false;            // Its WAL is whole, and keeps up.
   bool always = false;              // `wal.always`
   replication::LogIndex released;   // from the primary: every possible successor has the log up to here
-  uint64_t wal_room = UINT64_MAX;   // see DiskBudget; version 2.0.0 does not tell
+  uint64_t wal_room = UINT64_MAX;   // see DiskBudget
   uint64_t disk_size = UINT64_MAX;  // likewise
   friend bool operator==(const OnDisk&, const OnDisk&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -128,8 +110,9 @@ struct OnDisk {
   }
 };
 
-using Message =
-    std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, Saved, Synced, OnDisk>;
+// Types 9 and 10 are no longer used.
+using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk>;
+inline constexpr uint8_t kLastType = OnDisk::kType;
 
 }  // namespace link
 
@@ -153,7 +136,7 @@ class Link {
     stream->Feed(bytes);
     bool sound = true;
     for (std::optional<RawRecord> raw; sound && IsOpen(id) && (raw = stream->Next());) {
-      if (raw->type > std::variant_size_v<link::Message>) continue;  // from a later version
+      if (raw->type > link::kLastType) continue;  // from a later version
       const auto message = DecodeRecord<link::Message>(*raw);
       sound = message && handle(*message);
     }

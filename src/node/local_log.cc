@@ -7,11 +7,8 @@ LocalLog::LocalLog(Context& context, Replica& replica, const std::optional<WalEn
   if (recovered) context_.mates_disk_size = recovered->mates_disk_size;
 }
 
-// A primary of version 1 tells no index, so its batches are only counted. No note can prove that log.
 bool LocalLog::Follow(const link::Facts& batch, EarlierCopies earlier) {
-  has_index_ = batch.index != replication::LogIndex{};
-  resumable_ = resumable_ && has_index_;
-  if (log_.Follow(batch.facts, has_index_ ? batch.index : log_.latest().next(), earlier)) return true;
+  if (log_.Follow(batch.facts, batch.index, earlier)) return true;
   wal_.reset();
   return false;
 }
@@ -67,7 +64,7 @@ DiskRoom LocalLog::room() const {
 }
 
 std::optional<pair::LogStamp> LocalLog::stamp() const {
-  if (!log_.replica().whole || !has_index_) return std::nullopt;
+  if (!log_.replica().whole) return std::nullopt;
   return pair::LogStamp{log_.replica().epoch, log_.latest().value};
 }
 

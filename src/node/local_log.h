@@ -55,7 +55,6 @@ class LocalLog {
   std::optional<WalEnd> recovered_;  // until the copy is resumed
   std::optional<Wal> wal_;
   MatesDisk mates_disk_;
-  bool has_index_ = true;  // the primary's
   bool resumable_ = false;
 };
 

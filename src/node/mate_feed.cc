@@ -38,7 +38,6 @@ bool MateFeed::Resume(Session session, const link::Hello& hello) {
   session_ = session;
   sent_ = position;
   told_report_.reset();
-  told_saved_.reset();
   MeasureLink();  // at once, or a long link would be judged by the round trip of a short one
   SendUpTo(kConnectionBacklog);
   ++context_.counters.link_resumptions;
@@ -56,14 +55,6 @@ void MateFeed::OnHoldings(const link::Holdings& piece) {
   if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
 
-void MateFeed::OnOwnDisk(const link::OnDisk& report, bool whole) {
-  report_ = report;
-  for (; !unsaved_.empty() && unsaved_.front().first <= report.holds; unsaved_.pop_front()) {
-    saved_.position = unsaved_.front().second;
-  }
-  saved_.whole = whole;
-}
-
 void MateFeed::NoteStanding(bool gating) {
   if (gating && standing_ == Standing::kDemoted) {
     ++context_.counters.catch_ups;
@@ -75,8 +66,7 @@ void MateFeed::NoteStanding(bool gating) {
 void MateFeed::EndTurn(bool gating) {
   NoteStanding(gating);
   const AwakeTime awake = context_.watch.awake();
-  const replication::Batch* const batch = follower_.Seal(awake);
-  if (batch && report_.always && !context_.MateIsCurrent()) unsaved_.emplace_back(batch->through, batch->position);
+  follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
   context_.counters.back_pressure +=
@@ -106,11 +96,7 @@ bool MateFeed::HasRoomForPackets() const {
 
 void MateFeed::TellOfDisk() {
   told_at_ = context_.watch.awake();
-  if (context_.MateIsCurrent()) {
-    if (std::exchange(told_report_, report_) != report_) context_.link.Send(session_.connection, report_);
-  } else if (report_.always && std::exchange(told_saved_, saved_) != saved_) {
-    context_.link.Send(session_.connection, saved_);
-  }
+  if (std::exchange(told_report_, report_) != report_) context_.link.Send(session_.connection, report_);
 }
 
 void MateFeed::SendUpTo(size_t backlog) {

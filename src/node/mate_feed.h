@@ -18,8 +18,8 @@ class MateFeed {
   bool Resume(Session session, const link::Hello& hello);
   bool OnAcknowledged(replication::Position position);
   void OnHoldings(const link::Holdings& piece);
-  // What the mate is to hear of the primary's disk. `whole` if that WAL stands alone.
-  void OnOwnDisk(const link::OnDisk& report, bool whole);
+  // What the mate is to hear of the primary's disk.
+  void OnOwnDisk(const link::OnDisk& report) { report_ = report; }
   // `gating` if output waits for this follower.
   void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.
@@ -58,10 +58,6 @@ class MateFeed {
   link::OnDisk report_;
   std::optional<link::OnDisk> told_report_;  // on this session
   AwakeTime told_at_ = kLongAgoAwake;
-  // For a mate of version 1: each batch that our disk lacks, with its index.
-  std::deque<std::pair<replication::LogIndex, replication::Position>> unsaved_;
-  link::Saved saved_;
-  std::optional<link::Saved> told_saved_;  // on this session
   Duration round_trip_{};
   uint64_t carried_ = 0;                        // on this session, while the link was the limit
   AwakeTime piece_carried_at_ = kLongAgoAwake;  // when that last passed a whole piece

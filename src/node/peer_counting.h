@@ -18,7 +18,7 @@ class PeerCounting {
     const sctp::PeersCounted fact{store.accounts().UnreplicatedCounters()};
     if (fact.peers.empty()) return;
     // Output waits for what is logged, which is not worth it unless a mate gains by it.
-    if (feeds_mate && log.takes_new_facts()) return log.Record(sctp::Fact(fact));
+    if (feeds_mate) return log.Record(sctp::Fact(fact));
     HITLESS_ASSERT(store.Apply(fact));
   }
 

@@ -118,13 +118,7 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
     return Dismiss(id, reason);
   }
   if (context_.mate.is_too_old()) return Dismiss(id, pair::Mate::kTooOld);
-  if (log_.replica().mailboxes.has_tables() && !context_.MateIsCurrent()) {
-    if (!context_.mate.alive()) return context_.link.Close(id);  // It will dial again, and have been heard by then.
-    const std::string reason =
-        "An application keeps a table or relays between workers, so a gateway of version 1 cannot join.";
-    context_.environment.Write(Severity::kAlarm, "link_version", reason);
-    return Dismiss(id, reason);
-  }
+  if (context_.mate.format() < log_.format()) return context_.link.Close(id);  // It dials again, and is heard by then.
   if (hello.lineage != term_.lineage || hello.epoch != term_.epoch || hello.network > pair::Network::kManagement) {
     return Dismiss(id, "The primary is in another epoch.");
   }
@@ -154,7 +148,6 @@ Instant Primary::FlushEngine() {
     engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), egress_.MateServes());
   engine_->SetHoldsMatesAddress(context_.watch.now(), context_.steering.Holds(Other(context_.config.pair.side)));
-  engine_->SetFollowersAreCurrent(log().takes_new_facts());
   engine_->SetHasStandby(!rules().WhyUnprotected());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   context_.load.OnEngineWait(engine_->output_wait());

@@ -11,9 +11,9 @@ namespace hitless::node {
 // The node's own fact: the follower that has applied it holds everything.
 struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
-  std::vector<spool::WalReach> resumptions;           // Only version 1 fills it.
+  std::vector<spool::WalReach> resumptions;           // only read
   std::vector<sctp::Orphans::OfAssociation> orphans;  // Only version 2 fills it.
-  mailbox::ReleasesImage releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
+  mailbox::ReleasesImage releases;
   std::vector<sctp::NamedCounters> named_counters;  // only read
   sctp::PeersCounted counters;
   static void Fields(auto& self, auto&& visit) {

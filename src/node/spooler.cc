@@ -285,7 +285,6 @@ mailbox::SpoolListing Spooler::List(const std::string& application) const {
   };
   return {.offer = coordinator_.Offer(application),
           .waits = std::ranges::any_of(last_report_.spools, waits),
-          .has_other_voice = role == pair::Role::kPrimary && context_.mate.alive(),
           .kept = coordinator_.Kept(application),
           .awaits = Awaited()};
 }

@@ -253,9 +253,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
   bool sound = true;
   std::visit(Overloaded{
                  [&](const link::Facts& batch) { sound = Apply(batch); },
-                 [&](const link::Saved& saved) { disk_.OnSaved(saved); },
                  [&](const link::OnDisk& report) { disk_.OnReport(report); },
-                 [](const link::Synced&) {},
                  [&](const link::Emit& emit) { Forward(emit); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
@@ -293,7 +291,7 @@ bool Standby::Apply(const link::Facts& batch) {
     return false;
   }
   applied_ = batch.position;
-  disk_.OnApplied(applied_);
+  disk_.OnApplied();
   return true;
 }
 
@@ -316,11 +314,10 @@ Instant Standby::EndTurn() {
 void Standby::Acknowledge() {
   if (!session_ || !context_.link.IsOpen(session_->connection) || handed_over_) return;
   if (const auto report = disk_.PollReport()) context_.link.Send(session_->connection, *report);
-  const replication::Position position = std::max(disk_.settled(), acknowledged_);
   const bool on_disk = local_.wal() && local_.wal()->is_whole();
-  if (position == acknowledged_ && on_disk == said_on_disk_) return;
-  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, position, on_disk});
-  acknowledged_ = position;
+  if (applied_ == acknowledged_ && on_disk == said_on_disk_) return;
+  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, applied_, on_disk});
+  acknowledged_ = applied_;
   said_on_disk_ = on_disk;
 }
 
@@ -343,16 +340,13 @@ void Standby::TendSession() {
     const bool bad = !context_.mate.WorksBothWays(session_->network) || context_.mate.LogAvoids(session_->network);
     const bool overtaken =
         best && best != session_->network && (bad || watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
-    // Versions up to 2.0.0, which send no roster, would dismiss us for a Hello that has been overtaken.
-    const bool mate_knows_moves = context_.mate.node_status().fitness.applications.roster != 0;
-    const bool moves = overtaken && linked() && !empty_ && context_.MateIsCurrent() && mate_knows_moves;
+    const bool moves = overtaken && linked() && !empty_;
     TendMove(moves ? best : std::nullopt);
     if (moves) return;
     if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionTimeout) return;
     HangUp();
   }
   if (!best || dismissed_ || watch.AwakeSince(dialled_at_) < kRedialAfter) return;
-  if (disk_.settled() != applied_) return;  // A Hello acknowledges all that was applied.
   session_ = {context_.environment.OpenLink(*best), *best};
   dialled_at_ = session_worked_at_ = watch.awake();
 }

@@ -10,7 +10,6 @@ void PrimaryRules::Step(const Progress& progress) {
   has_standby() ? witnesses_.Step(mate_in_doubt(), progress.testimony) : witnesses_.Dismiss();
   wal_.Step(progress.wal, has_standby());
   if (!mate_in_doubt() && !(progress.wal && progress.wal->hinders_mates_disk)) unhindered_at_ = context_.watch.awake();
-  if (progress.wal && progress.wal->needs_relief && !switchover_asked_at_) RequestSwitchover();
   const bool overdue = switchover_asked_at_ && context_.watch.AwakeSince(*switchover_asked_at_) > kSwitchoverTimeout;
   if (!has_standby() || overdue) switchover_asked_at_.reset();
   if (!context_.config.single) WriteRecord(progress);

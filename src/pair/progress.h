@@ -37,8 +37,7 @@ struct WalProgress {
   bool may_be_sole = false;      // This machine's WAL may end in `Sole`, under the record's id.
   // The mate's disk would count, but for that. And this machine's is too bad to write `Shared`.
   bool hinders_mates_disk = false;
-  bool moves_home = false;    // This machine's disk does not yet say that the record has been restored.
-  bool needs_relief = false;  // This machine's disk is bad, and that of a standby of version 1 counts only as primary.
+  bool moves_home = false;  // This machine's disk does not yet say that the record has been restored.
 };
 
 // What the node has lately heard of the world beyond its mate.

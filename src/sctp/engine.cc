@@ -193,8 +193,6 @@ Duration Engine::work() const {
   return work;
 }
 
-void Engine::SetFollowersAreCurrent(bool are_current) { parts_->common.followers_are_current = are_current; }
-
 void Engine::SetHasStandby(bool has_standby) { parts_->common.has_standby = has_standby; }
 
 void Engine::SetMateServes(Instant now, bool serves) {

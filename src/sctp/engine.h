@@ -92,8 +92,6 @@ class Engine {
   void SetHoldsMatesAddress(Instant now, bool holds);
   // Whether a crash would be hitless.
   void SetHasStandby(bool has_standby);
-  // Whether every follower can read the facts that version 1 lacks.
-  void SetFollowersAreCurrent(bool are_current);
   // No later lineage can begin before then. From then on a dial must not restart what a peer already has.
   void SetUnrivalledUntil(Instant until);
 

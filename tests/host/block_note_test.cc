@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "host/wal/plain_segment.h"
 #include "scratch_folder.h"
 
 namespace hitless::host {
@@ -32,7 +31,7 @@ TEST(BlockNote, DoesNotReviveWhatThatLineageHasLiftedMeanwhile) {
 
 TEST(BlockNote, OfAStandbyThatWasAwayDoesNotOverruleThePrimaryOfTheNextLineage) {
   BlockNote note;
-  note.Learn({.blocks = BlockOfEast(0), .lineage = 1, .is_current = true, .follows_version_1 = true});
+  note.Learn({.blocks = BlockOfEast(0), .lineage = 1, .is_current = true});
   BlockNote alone = note;
   note.Learn({.lineage = 2, .is_current = true});
   EXPECT_FALSE(note.known.Has(East()));
@@ -51,17 +50,9 @@ TEST(BlockNote, OfWhoeverSawABlockOfVersionOneGoOverrulesAnOlderWal) {
   EXPECT_FALSE(present.known.Has(East()));
 }
 
-TEST(BlockNote, CountsOnlyUntilVersionOneUsesTheFolderAgain) {
+TEST(BlockNote, ThatAnEarlierReleaseFoundOutdatedTakesNothingFromAWal) {
   const ScratchFolder folder;
-  const auto now = std::filesystem::file_time_type::clock::now();
-  const std::filesystem::path segment = folder.Write(PlainSegmentPath(folder.path(), 1).filename().string(), "");
-  last_write_time(segment, now - std::chrono::hours(1));
-  ASSERT_TRUE(WriteBlockNote(folder.path(), {.known = BlockOfEast(7)}).ok());
-  EXPECT_TRUE(RecallBlockNote(folder.path())->known.Has(East()));
-
-  last_write_time(folder.path() / kBlocksFile, now - std::chrono::hours(2));
-  EXPECT_FALSE(RecallBlockNote(folder.path())->known.Has(East()));
-  std::filesystem::remove(segment);
+  folder.Write(kBlocksFile, R"({"in_force":[],"lifted":[],"outdated":true})");
   BlockNote note = RecallBlockNote(folder.path()).value();
   note.Learn({.blocks = BlockOfEast(7), .lineage = 1});  // from the WAL that was left when the machine went back
   EXPECT_FALSE(note.known.Has(East()));

@@ -46,23 +46,16 @@ TEST(Compatibility, FactsOfMailboxesNeedNoMoreThanEarlierBuildsWrite) {
 }
 
 TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {
-  EXPECT_EQ(
-      kLeastSizes<link::Message>,
-      (LeastSizes{{1, 34}, {2, 16}, {3, 12}, {4, 42}, {5, 44}, {6, 25}, {7, 4}, {8, 5}, {9, 9}, {10, 16}, {11, 30}}));
+  EXPECT_EQ(kLeastSizes<link::Message>,
+            (LeastSizes{{1, 34}, {2, 16}, {3, 12}, {4, 42}, {5, 44}, {6, 25}, {7, 4}, {8, 5}, {11, 30}}));
 }
 
-// As d15bcc54 has it.
-struct HelloOfVersionOne {
+// As 2.0.1 has it.
+struct ReleasedHello {
   static constexpr uint8_t kType = 1;
-  struct WalSynced {
-    uint32_t epoch = 0;
-    uint64_t wal = 0;
-    uint64_t position = 0;
-    static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.wal, self.position); }
-  };
-  std::array<uint8_t, 34> first_fields{};
-  WalSynced wal_synced;
-  static void Fields(auto& self, auto&& visit) { visit(self.first_fields, Appended(self.wal_synced)); }
+  std::array<uint8_t, 34 + 20> first_fields{};
+  bool moves = false;
+  static void Fields(auto& self, auto&& visit) { visit(self.first_fields, self.moves); }
 };
 
 template <typename Read>
@@ -73,14 +66,11 @@ std::optional<Read> ReadAs(const auto& written) {
   return DecodeRecordAs<Read>(TakeRecord(rest).value());
 }
 
-TEST(Compatibility, HelloMeansTheSameToVersionOneAndFromIt) {
-  const auto there = ReadAs<HelloOfVersionOne>(link::Hello{});
-  ASSERT_TRUE(there);
-  EXPECT_EQ(there->wal_synced.epoch, 0u);
-
-  const auto here = ReadAs<link::Hello>(HelloOfVersionOne{.wal_synced = {UINT32_MAX, UINT64_MAX, UINT64_MAX}});
-  ASSERT_TRUE(here);
-  EXPECT_FALSE(here->moves);
+TEST(Compatibility, HelloMeansTheSameToTheLastReleaseAndFromIt) {
+  for (const bool moves : {false, true}) {
+    EXPECT_EQ(ReadAs<ReleasedHello>(link::Hello{.moves = moves}).value().moves, moves);
+    EXPECT_EQ(ReadAs<link::Hello>(ReleasedHello{.moves = moves}).value().moves, moves);
+  }
 }
 
 TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {

@@ -1,11 +1,10 @@
 """Blocks, spools, waiting and set-aside messages, and calls come through an upgrade, a return and a second upgrade.
 
-HITLESS_EARLIER has the `hitless` programs of earlier releases, with colons between them. HITLESS_RATE is the
+HITLESS_EARLIER is the `hitless` program of the last release. HITLESS_RATE is the
 number of messages a second, each way.
 """
 
 import os
-import subprocess
 import tarfile
 import time
 from pathlib import Path
@@ -63,11 +62,10 @@ def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier)
     ends_at = time.monotonic() + SECONDS
     calls.await_echoes(RATE)
     site.await_associations(1 + calls.links, probed=False)
-    has_mailbox = "mailbox" in subprocess.check_output([earlier, "help"], text=True)
 
     def store(name, *verbs):
         (site.folder / "line").write_text(line(name))
-        for verb in verbs if has_mailbox else ():
+        for verb in verbs:
             site.a.host.shell(f"{earlier} mailbox {verb} -a echo --config {site.a.config} <line")
 
     store("waiting", "import", "feed --all")
@@ -86,7 +84,7 @@ def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier)
 
     assert [operator.blocks(each) for each in ("192.0.2.201", "192.0.2.202")] == [1, 0]
     assert [each["id"] for each in site.a.ask("associations")] == associations
-    assert operator.count("aside") == operator.count("waiting", "--waiting") == has_mailbox
+    assert operator.count("aside") == operator.count("waiting", "--waiting") == 1
     assert operator.spools("a") == operator.spools("b") == [spool]
     assert time.monotonic() < ends_at, "the load did not last through the upgrade"
     time.sleep(ends_at - time.monotonic())
@@ -105,11 +103,10 @@ def test_a_block_outlasts_a_power_cut_between_the_installation_and_the_restarts(
 
 @pytest.mark.parametrize("earlier", EARLIER)
 def test_a_block_that_only_an_earlier_standby_has_noted_takes_effect(make_site, earlier):
-    if subprocess.check_output([earlier, "version"], text=True).startswith("1."):
-        pytest.skip("that version notes no blocks")
-    operator = Operator(make_site())
+    operator = Operator(make_site(), earlier)
+    _install(operator, "a", BIN / "hitless")
+    operator.run("switchover", "--to", "a")
     operator.cut_power("b")
     note_block(operator.site.b, "192.0.2.201")
-    operator.programs["b"] = earlier
     operator.boot("b")
     eventually(lambda: "192.0.2.201" in operator.run("peers", expect=None), 20)

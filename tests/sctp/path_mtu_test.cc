@@ -12,7 +12,6 @@ class BlackHole : public ::testing::Test, protected GatewayAndPeer {
   BlackHole() {
     gateway.config.probes_path_mtu = true;
     group().rto_max = 1s;
-    gateway.engine().SetFollowersAreCurrent(true);
   }
 
   // The peer answers whatever passes the path.
@@ -132,14 +131,6 @@ TEST_F(BlackHole, IsInTheReplicatedStateBeforeAnyLargeMessageIsSent) {
   mtu = 1400;
   Open();
   EXPECT_EQ(gateway.store().table().Find(id)->path_mtu(), 1400);
-}
-
-TEST_F(BlackHole, FragmentsStayAsTheyAreBesideAMateThatCouldNotReadTheChange) {
-  gateway.engine().SetFollowersAreCurrent(false);
-  mtu = 1400;
-  Open();
-  Send(1, 3000);
-  EXPECT_EQ(gateway.store().table().Find(id)->path_mtu(), 1500);
 }
 
 TEST_F(BlackHole, ThatIsMendedIsForgotten) {

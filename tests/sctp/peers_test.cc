@@ -242,15 +242,6 @@ TEST_P(Peers, BlockEndsAssociationsAndRefusesNewOnesUntilItIsLifted) {
   EXPECT_EQ(TryToConnect(peer), Lines{});
 }
 
-TEST(Blocks, OneThatVersion1NoLongerListsStaysLiftedBesideAnOlderCopy) {
-  const Blocks older{.in_force = {{1, {.name = "east"}}, {2, {.name = "west"}}}};
-  Blocks known = older;
-  known.LiftAllBut({.in_force = {{.whom = {.name = "west"}}}});
-  known.Merge(older);
-  EXPECT_FALSE(known.Has({.name = "east"}));
-  EXPECT_TRUE(known.Has({.name = "west"}));
-}
-
 TEST_P(Peers, BlockOfOneAssociationSparesThePeersOthersAndHoldsAtItsOtherAddress) {
   Give(Directive::kBlock, {.address = kPeer, .peer_port = peer.port, .local_port = kServicePort});
   MaybeHandOver();

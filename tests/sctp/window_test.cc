@@ -100,7 +100,6 @@ class StarvedWindow : public ::testing::Test, protected GatewayAndPeer {
 
   StarvedWindow() {
     gateway.config.receive_memory = 16 * kKiB;
-    gateway.engine().SetFollowersAreCurrent(true);
     Connect();
     gateway.StopReading();
     for (uint32_t number = 1; number <= kOutstanding; ++number) Offer(number);

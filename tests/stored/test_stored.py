@@ -1,11 +1,14 @@
 """Stored data opens, whole, in every later version. Each archive has the files that record.py got from that commit."""
 
+import json
+import subprocess
 import tarfile
 from pathlib import Path
 
 import hitless
 import pytest
-from site_of_three import PAYLOADS, TIMEOUT_S, Site, receive, until
+from record import HELD, READS
+from site_of_three import HITLESS, PAYLOADS, TIMEOUT_S, Site, receive, until
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
@@ -53,3 +56,25 @@ def test_spool_is_read_from_its_cursor(stored):
         until(lambda: site.ask("a", "status").get("protected"))
         with site.attach("a") as application:
             assert read_spool(application) == (b"state", PAYLOADS[2:])
+
+
+@pytest.mark.parametrize("stored", [path for path in ARCHIVES if "8d79fdb8" in path.name], indirect=True)
+def test_set_aside_messages_and_retained_reads_are_all_exported(stored):
+    with Site(stored / "exec") as site:
+
+        def export(*command):
+            output = subprocess.check_output([HITLESS, *command, "--config", "a.toml"], cwd=site.folder)
+            lines = [json.loads(line) for line in output.splitlines()]
+            return [(line["reason"], bytes.fromhex(line["payload"])) for line in lines if "reason" in line]
+
+        def export_spool(application):
+            listed = until(lambda: [each for each in site.ask("a", "spool", "list") if application in each.values()])
+            return export("spool", "export", "--id", listed[0]["id"])
+
+        site.start("arbiter", "a", "b")
+        until(lambda: site.ask("a", "status").get("role") in ("primary", "standby"))
+        assert export_spool("app/aside") == [("in_doubt", HELD)]
+        in_files = export("mailbox", "export", "--retained", "-a", "app")
+        in_the_wal = export_spool("app/retained/aside")
+        assert in_files and in_the_wal
+        assert list(dict.fromkeys(in_files + in_the_wal)) == [("retained", each) for each in [*READS, HELD]]

@@ -9,7 +9,6 @@
 #include "base/codec.h"
 #include "host/system/durable_file.h"
 #include "host/system/errors.h"
-#include "host/wal/plain_segment.h"
 
 namespace hitless::host {
 namespace {
@@ -59,16 +58,6 @@ absl::StatusOr<BlockNote> ParseBlockNote(const std::string& text) try {
   return absl::InvalidArgumentError(error.what());
 }
 
-// That version leaves a segment in either role, and no later one writes such files.
-bool HasVersionOneRunSince(const std::filesystem::path& note) {
-  const std::filesystem::path folder = note.parent_path();
-  const auto is_later = [&](uint64_t segment) {
-    std::error_code gone;
-    return last_write_time(PlainSegmentPath(folder, segment), gone) > last_write_time(note, gone);
-  };
-  return std::ranges::any_of(ListPlainSegments(folder).value_or(std::set<uint64_t>{}), is_later);
-}
-
 std::string SignatureOfBlocks(const nlohmann::json& blocks, const Key& pair_key, uint64_t nonce) {
   const Key signature = pair_key.Derive("blocks").Derive(fmt::format("{} {}", nonce, blocks.dump()));
   return fmt::format("{:02x}", fmt::join(signature.bytes, ""));
@@ -99,7 +88,6 @@ void BlockNote::Learn(const Sight& sight) {
   }
   is_outdated = is_outdated && !sight.is_current;
   if (!is_outdated) known.Merge(sight.blocks);
-  if (sight.follows_version_1) known.LiftAllBut(sight.blocks);
 }
 
 absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir) {
@@ -111,10 +99,7 @@ absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir
   text << file.rdbuf();
   absl::StatusOr<BlockNote> note = ParseBlockNote(text.str());
   if (!note.ok()) return absl::DataLossError(path + " is damaged: " + std::string(note.status().message()));
-  if (!HasVersionOneRunSince(path)) return note;
-  const BlockNote emptied{.known = {.lifted = note->known.lifted}, .is_outdated = true};
-  const absl::Status written = WriteBlockNote(state_dir, emptied);
-  return written.ok() ? absl::StatusOr<BlockNote>(emptied) : written;
+  return note;
 }
 
 absl::Status WriteBlockNote(const std::filesystem::path& state_dir, const BlockNote& note) {

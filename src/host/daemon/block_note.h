@@ -18,7 +18,6 @@ struct BlockNote {
     sctp::Blocks blocks;
     uint64_t lineage = 0;
     bool is_current = false;  // The node is the primary or the standby.
-    bool follows_version_1 = false;
     bool is_primary = false;
 
     friend bool operator==(const Sight&, const Sight&) = default;
@@ -32,16 +31,15 @@ struct BlockNote {
   // `known` only once their lineage has ended. Until then its state speaks for them.
   sctp::Blocks unnumbered;
   uint64_t lineage = 0;  // of those
-  // Version 1.0.0 has run here, and the node has not been current since. A later version's WAL from before that may
-  // have blocks that were lifted long ago.
+  // Only an earlier release sets this: version 1.0.0 has run here, and the node has not been current since. A later
+  // version's WAL from before that may have blocks that were lifted long ago.
   bool is_outdated = false;
   // The node has those from its primary, which may have gone on without it. So they count only if no other primary
   // has begun the next lineage.
   bool unnumbered_are_hearsay = false;
 };
 
-// It is no error if there is none. Call it before anything changes the WAL. If version 1.0.0 has used the folder since
-// the note was written, it may have lifted any block, so this empties the note.
+// It is no error if there is none.
 absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir);
 absl::Status WriteBlockNote(const std::filesystem::path& state_dir, const BlockNote& note);
 

@@ -31,7 +31,6 @@ struct Common {
   Duration extra_sack_delay{};
   bool has_blocked_address = false;  // An association has just confirmed one, so the PeerSweep is due.
   bool has_standby = false;
-  bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};
   AbsentApplications absent{};
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.

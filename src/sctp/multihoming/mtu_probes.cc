@@ -108,7 +108,7 @@ bool MtuProbes::Conclude(const Route& route, PathMtus::Search& search) {
 }
 
 void MtuProbes::FitFragments(size_t send_size) {
-  if (!context_.common.path_mtus.has_limits() || !context_.common.followers_are_current) return;
+  if (!context_.common.path_mtus.has_limits()) return;
   if (send_size <= tcb_.FragmentSizeFor(kMinPathMtu)) return;
   uint16_t narrowest = tcb_.path_mtu();
   for (const PathEnds& path : PathsOf(context_.config, tcb_)) {

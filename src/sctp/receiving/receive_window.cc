@@ -184,7 +184,7 @@ bool ReceiveWindow::AdmitLastProbe(size_t size) {
 bool ReceiveWindow::Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy) {
   const bool is_newest = !HasSeenBeyond(tsn) && std::exchange(newest_seen_, Wrap(tsn)) != Wrap(tsn);
   if (TakeRoomFor(tsn, size, may_have_missed_a_copy)) return true;
-  if (is_newest && tsn > tcb_.inbound.received.highest().next() && context_.common.followers_are_current) {
+  if (is_newest && tsn > tcb_.inbound.received.highest().next()) {
     context_.recorder.Record(ChunkRefused{tcb_.id, newest_seen_});
   }
   return false;

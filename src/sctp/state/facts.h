@@ -190,7 +190,6 @@ struct HoldChanged {
   static void Fields(auto& self, auto&& visit) { visit(self.hold, self.held); }
 };
 
-// Version 1 cannot read it.
 struct PeersCounted {
   static constexpr uint8_t kType = 30;
   std::vector<CountedPeer> peers;

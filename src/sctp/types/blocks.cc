@@ -69,12 +69,6 @@ bool Blocks::Lift(const Selector& whom) {
   return !lifting.lifted.empty();
 }
 
-void Blocks::LiftAllBut(const Blocks& listed) {
-  for (const Block& block : std::vector(in_force)) {
-    if (!listed.Has(block.whom)) Lift(block.whom);
-  }
-}
-
 bool Blocks::Match(const Selector::Candidate& candidate) const {
   return absl::c_any_of(in_force, [&](const Block& block) { return block.whom.Matches(candidate, block.networks); });
 }

@@ -66,8 +66,6 @@ struct Blocks {
   void Merge(const Blocks& other);
   // Returns false if there is no block on exactly that.
   bool Lift(const Selector& whom);
-  // Version 1 keeps no record of what it lifts. So while it is the primary, what it does not list counts as lifted.
-  void LiftAllBut(const Blocks& listed);
 
   bool Match(const Selector::Candidate& candidate) const;
   // Whether all of the network is blocked, on every port.

@@ -156,25 +156,31 @@ SCENARIOS = {
     "roll": Scenario(
         ["roll 0 2", "roll 1 1", "off standby; wait 1; roll 1 0; on standby", "roll 0 2"], seconds=0, etcd=True
     ),
-    # These need --old. The first rolls forward and back, and has every kind of fault while the versions differ.
+    # These need --old. The first has every kind of fault while the versions differ, goes back, and then upgrades.
     "upgrade": Scenario(
         [
             ROLL[0],
             *ON_EITHER_VERSION,
-            ROLL[1],
+            ROLL[2],
+            "power primary",
+            *ROLL[:2],
             "version arbiter new; term arbiter; start arbiter; wait 1.5",
             "power primary",
             "version app new; kill_application",
             "power primary",
-            *ROLL[2:],
             "power primary",
         ],
         seconds=0,
         old=("a", "b", "arbiter", "app"),
     ),
     # Spools that either version has written beside the other are read once both machines run the later one.
+    # Maintenance keeps the way back open.
     "upgrade-spool": Scenario(
-        [f"{fault.removesuffix('; read')}; wait 3; {ROLL[0]}; read; until whole; {ROLL[2]}" for fault in SPOOL],
+        [
+            f"{fault.removesuffix('; read')}; wait 3; hitless a 0 maintenance on; {ROLL[0]}; read; until whole; "
+            f"{ROLL[2]}; until whole; hitless a 0 maintenance off"
+            for fault in SPOOL
+        ],
         seconds=0,
         config=COLD,
         old=("a",),

@@ -31,6 +31,7 @@ struct Counters {
   uint64_t answers_superseded = 0;
   uint64_t answers_maybe_cut = 0;
   uint64_t reads_in_doubt = 0;
+  uint64_t reads_left_window = 0;
   uint64_t writes_lost = 0;
   uint64_t unread_handed_over = 0;
   uint64_t reads_open = 0;  // at present
@@ -66,6 +67,8 @@ struct Counters {
           self.answers_maybe_cut);
     visit("reads_in_doubt", "Reads for which no receipt will come, so that only their copies are kept",
           self.reads_in_doubt);
+    visit("reads_left_window", "Those whose copies have gone by --retain-for and --retain-bytes",
+          self.reads_left_window);
     visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",
           self.writes_lost);
     visit("unread_handed_over", "Unread messages left to a successor", self.unread_handed_over);

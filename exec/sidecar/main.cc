@@ -86,12 +86,12 @@ void Declare(CLI::App& app, Settings& settings) {
          "How peers learn that this program lacks its predecessor's state; with keep they do not")
       ->check(CLI::IsMember(policies))
       ->default_str("reset");
-  const auto duration = [&](const char* name, Duration& value, const char* help) {
+  const auto duration = [&](const char* name, Duration& value, const char* help, double least = 0.01) {
     app.add_option_function<double>(
            name, [&value](double seconds) { value = FromSeconds(seconds); }, help)
         ->type_name("S")
         ->default_str(fmt::format("{:g}", std::chrono::duration<double>(value).count()))
-        ->check(CLI::Range(0.01, 86400.0));
+        ->check(CLI::Range(least, 86400.0));
   };
   duration("--claim-within", settings.claim_within, "Abort an association that the program has not taken up by then");
   duration("--stop-within", settings.stop_within, "Kill a program that has not ended this long after its SIGTERM");
@@ -99,7 +99,10 @@ void Declare(CLI::App& app, Settings& settings) {
   duration("--drain-for", settings.drain_for, "At SIGTERM, serve on for up to this long until receipts are in");
   duration("--finish-within", settings.finish_within,
            "Then give the program no input, and this long to act on its reads");
-  duration("--retain-for", settings.retain_for, "Have the pair keep a copy of each read for at least this long");
+  duration("--retain-for", settings.retain_for, "Have the pair keep a copy of each read for at least this long", 0);
+  app.add_option("--retain-bytes", settings.retain_bytes, "And the latest so many, while the disks have room")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->type_name("SIZE");
   app.add_flag("--fence-every-send", settings.fence_every_send, "Let send return only once the pair has the message");
   app.add_flag("--cold-standby", settings.cold_standby, "Run the program only while this instance is the owner");
   app.add_flag("--close-on-exit", settings.close_on_exit, "When the program ends, close its associations");

@@ -1,6 +1,5 @@
 #include "sidecar/retainer.h"
 
-#include "mailbox/retained_block.h"
 #include "sidecar/context.h"
 
 namespace hitless::exec {
@@ -11,19 +10,33 @@ constexpr Duration kLongestTick = 250ms;  // Of a pause only this counts, since 
 
 }  // namespace
 
-Retainer::Retainer(Context& context)
-    : context_(context), expiry_(context.settings.retain_for), last_tick_(context.now) {
-  BeginRun();
-}
+Retainer::Retainer(Context& context) : context_(context), last_tick_(context.now) { BeginRun(); }
 
 void Retainer::BeginRun() {
-  change_ = {.run = static_cast<uint32_t>(context_.random() | 1), .second = change_.second};
-  expiry_.KeepAll();
+  notes_ = {.run = static_cast<uint32_t>(context_.random() | 1)};
+  change_ = {.run = notes_.run, .second = change_.second, .ring_seconds = size().seconds};
+  is_known_to_pair_ = false;
+  ring_ = {};
+}
+
+// Where receipts exist, the copies are only the net under a false contract. Otherwise they are all that there is.
+mailbox::RingSize Retainer::size() const {
+  constexpr uint64_t kBytesWithReceipts = 512 * kMiB;
+  const Settings& settings = context_.settings;
+  const uint64_t by_default = notes_.without_receipt == 0 ? kBytesWithReceipts : UINT64_MAX;
+  return {static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(settings.retain_for).count()),
+          settings.retain_bytes.value_or(settings.retain_for == 0s ? 0 : by_default)};
 }
 
 void Retainer::Add(const OpenReads::Stored& read, bool is_in_doubt) {
+  ++notes_.reads;
+  notes_.without_receipt += is_in_doubt ? 1 : 0;
+  doubts_in_block_ += is_in_doubt ? 1 : 0;
+  if (const mailbox::RingSize ring = size(); ring.seconds == 0 && ring.bytes == 0) return;
+  if (is_in_doubt) notes_.NoteNoReceipt(messages_in_block_);
+  ++messages_in_block_;
   const client::Message& message = read.message;
-  mailbox::AddToBlock(change_.block, read.time,
+  mailbox::AddToBlock(change_.block, time(nullptr),
                       {.lineage = message.name.lineage,
                        .tags = uint64_t{message.name.local_tag} << 32 | message.name.peer_tag,
                        .tsn = message.name.tsn,
@@ -34,24 +47,27 @@ void Retainer::Add(const OpenReads::Stored& read, bool is_in_doubt) {
                        .payload_protocol = message.payload_protocol,
                        .unordered = message.unordered,
                        .payload = message.payload});
-  has_doubts_ |= is_in_doubt;
-  ++in_block_.reads;
-  in_block_.bytes += message.payload.size();
-  in_block_.smallest = std::min(in_block_.smallest, message.payload.size());
   if (change_.block.size() >= kBytesInBlock) Send();
 }
 
-bool Retainer::MayHoldAny() const {
-  return has_doubts_ && context_.counters.messages_read > context_.counters.messages_written;
+// Even with no copies the pair must know of the run, since it feeds nothing back while its program may be paused.
+void Retainer::Save() {
+  if (messages_in_block_ != 0 || doubts_in_block_ != 0 || (notes_.reads != 0 && !is_known_to_pair_)) Send();
 }
 
-void Retainer::Save() {
-  if (!change_.block.empty()) Send();
-  if (!MayHoldAny()) expiry_.OnNoDoubt(change_.second);
+void Retainer::EndBlock() {
+  notes_.ring = size();
+  mailbox::AddToBlock(change_.block, time(nullptr), notes_);
+  notes_.lacks_receipt.clear();
+  messages_in_block_ = 0;
 }
 
 void Retainer::Send() {
-  expiry_.OnCopied(change_.second, std::exchange(in_block_, {}));
+  if (messages_in_block_ != 0 || doubts_in_block_ != 0) {
+    EndBlock();
+    ring_.OnCopied(change_.second, {change_.block.size(), std::exchange(doubts_in_block_, 0)});
+  }
+  is_known_to_pair_ = true;
   Bytes encoded;
   Encoder{encoded}(mailbox::AsideChange{.retention = change_});
   PollRoom();
@@ -81,27 +97,32 @@ bool Retainer::lacks_room() const {
 }
 
 void Retainer::KeepAll() {
-  if (!change_.block.empty()) Send();
+  Save();
   BeginRun();
 }
 
-// While it has copies it tells the pair of its run each second, since a new primary knows neither that nor the release.
+// Once it has read, it tells the pair of its run each second, since a new primary knows neither that nor the release.
 void Retainer::Tick() {
   awake_ += std::min(context_.now - std::exchange(last_tick_, context_.now), kLongestTick);
   const auto second = static_cast<uint32_t>(awake_ / 1s);
   const bool is_new_second = std::exchange(change_.second, second) != second;
-  const bool has_news = is_new_second && !expiry_.empty();
+  const bool has_news = is_new_second && is_known_to_pair_;
   PollRoom();
+  if (!lacks_room_) had_room_at_ = awake_;
   if (!context_.can_commit() || context_.succession.is_leaving()) return;
-  if (is_new_second) Review();
+  if (is_new_second) ReleaseOldest();
   if (has_news || (lacks_room_ && unanswered_.empty())) Send();
 }
 
-void Retainer::Review() {
-  if (!MayHoldAny()) expiry_.OnNoDoubt(change_.second);
-  const Counters& counters = context_.counters;
-  const auto unanswered = static_cast<int64_t>(counters.messages_read - counters.messages_written);
-  change_.released_before = expiry_.Review(awake_, {unanswered, context_.threads.Memory(), lacks_room_});
+// The pair makes room by itself. If that has not helped for long, as it cannot in version 2.0.1, only the time counts.
+void Retainer::ReleaseOldest() {
+  constexpr Duration kPairMakesRoomWithin = 10s;
+  if (ring_.empty()) return;
+  const uint64_t bytes = awake_ < had_room_at_ + kPairMakesRoomWithin ? size().bytes : 0;
+  context_.counters.reads_left_window += ring_.Release(awake_, context_.settings.retain_for, bytes);
+  change_.released_before = ring_.released_before();
+  // The counts must outlast the last copy.
+  if (ring_.empty() && notes_.without_receipt != 0 && messages_in_block_ == 0 && doubts_in_block_ == 0) EndBlock();
 }
 
 }  // namespace hitless::exec

@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "mailbox/aside_item.h"
-#include "sidecar/expiry.h"
+#include "mailbox/retained_block.h"
 #include "sidecar/open_reads.h"
+#include "sidecar/ring.h"
 
 namespace hitless::exec {
 
@@ -12,7 +12,7 @@ struct Context;
 
 // Has the pair keep a copy of each message that the program reads (see mailbox::RetainedReads).
 //
-// A read may have no receipt, and a contract may be false, so no commit frees a last copy. Only the Expiry releases
+// A read may have no receipt, and a contract may be false, so no commit frees a last copy. Only the Ring releases
 // those. While the pair has no room for copies, or is behind in taking them, the program is not fed.
 class Retainer {
  public:
@@ -21,7 +21,7 @@ class Retainer {
   // `is_in_doubt` if no receipt will come for it. Such a copy may follow an earlier one of the same read.
   void Add(const OpenReads::Stored& read, bool is_in_doubt);
   void Save();     // It must come before the commit that has those reads.
-  void KeepAll();  // The program has lost a process or its place, so no copy so far is ever released.
+  void KeepAll();  // The program has lost a process or its place, so its run ends.
   void Tick();
   bool lacks_room() const;
 
@@ -31,22 +31,26 @@ class Retainer {
     size_t bytes = 0;
   };
 
-  bool MayHoldAny() const;
+  mailbox::RingSize size() const;
   void BeginRun();
+  void EndBlock();
   void Send();
   void PollRoom();
-  void Review();
+  void ReleaseOldest();
 
   Context& context_;
   mailbox::Retention change_;  // the next
-  Expiry::Copies in_block_;    // of that change
-  Expiry expiry_;
+  mailbox::BlockNotes notes_;  // for its block
+  size_t messages_in_block_ = 0;
+  uint64_t doubts_in_block_ = 0;
+  bool is_known_to_pair_ = false;  // the run
+  Ring ring_;
   Instant last_tick_;
   Duration awake_{};
   std::deque<Request> unanswered_;
   size_t unanswered_bytes_ = 0;
   bool lacks_room_ = false;
-  bool has_doubts_ = false;
+  Duration had_room_at_{};
 };
 
 }  // namespace hitless::exec

@@ -21,6 +21,7 @@ struct Settings {
   Duration finish_within = 1s;  // before a handover, for the program to finish what it has read
   Duration drain_for = 60s;     // Before that, a program with a contract is served until its reads so far are finished.
   Duration retain_for = 60s;    // The pair keeps a copy of each read for at least this long.
+  std::optional<uint64_t> retain_bytes;  // And it keeps so many of the latest. Retainer::size has the default.
   // A send returns only once the pair has it, so that not even one that a timer has caused can be undone. Off because
   // a thread then sends about 2,000 messages a second, against more than 100,000. Turn it on if the program has an
   // effect that neither the filter nor the sidecar can see. See journal/exec-output-commit.md.

@@ -73,19 +73,6 @@ void Threads::Leave(pid_t process) {
   if (const auto member = members_.extract(process)) poller_.Forget(member.mapped().get());
 }
 
-size_t Threads::Memory() const {
-  size_t sum = 0;
-  for (const auto& [process, count] : processes_) {
-    std::ifstream status(fmt::format("/proc/{}/status", process));
-    size_t kibibytes = 0;
-    for (std::string word; status >> word;) {
-      if ((word == "RssAnon:" || word == "RssShmem:" || word == "VmSwap:") && status >> kibibytes)
-        sum += kibibytes * kKiB;
-    }
-  }
-  return sum;
-}
-
 bool Threads::HasLivingMember() const {
   return std::ranges::any_of(members_, [](const auto& member) { return !Program::HasEnded(member.first); });
 }

@@ -17,7 +17,6 @@ class Threads final : public Observer {
   Activity Look() override;
   bool HasThreadAtWork() override;
   bool HasJustRun() override;
-  size_t Memory() const;  // the bytes that its processes have written to, resident or swapped
 
   // A process *joins* before it first reads or sends, and leaves if it exits in good order. The end of
   // one that has not left is reported to the poller, as Source::kProcess.

@@ -58,7 +58,8 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
     Remove({}, known);
   }
   if (reaches_.size() == kMostRunsRemembered) reaches_.erase(reaches_.begin());
-  reaches_[change.run] = {{change.ring_seconds}, change.second};
+  Reach& reach = reaches_[change.run];
+  reach = {{change.ring_seconds}, change.second, change.block.empty() ? reach.last_block : last()};
   if (change.run != owners_run_.number) owners_run_ = {change.run};
   owners_run_.released_before = change.released_before;
 }
@@ -213,14 +214,16 @@ void RetainedReads::SweepReleased() {
   Remove(std::move(released));
 }
 
+// A run's last block stays, since its notes count what has gone.
 void RetainedReads::SweepUnneeded() {
   const uint32_t at_work = RunAtWork();
   std::vector<DeliveryNumber> unneeded;
   Walk(unneeded_swept_through_, [&](DeliveryNumber number, const sctp::Send& block) {
-    if (RunOf(block) == at_work) return false;
-    const auto reach = reaches_.find(RunOf(block));
-    if (reach != reaches_.end() && !reach->second.ring.Needs(SecondOf(block), reach->second.last_second))
-      unneeded.push_back(number);
+    const auto known = reaches_.find(RunOf(block));
+    const Reach reach = known != reaches_.end() ? known->second : Reach{};
+    if (number == reach.last_block || reach.ring.Needs(SecondOf(block), reach.last_second))
+      return RunOf(block) != at_work;
+    unneeded.push_back(number);
     return true;
   });
   Remove(std::move(unneeded));

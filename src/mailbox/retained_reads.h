@@ -16,7 +16,7 @@ namespace hitless::mailbox {
 // way, those that its RingSize needs stay until the operator drops them, or `kKeptFor` has passed.
 //
 // Beyond three quarters of their room the oldest are a *surplus*, which the host moves to the machines' disks in
-// parcels. If the room fills all the same, ended runs give up what they do not need, and the sidecar is told to stop
+// parcels. If the room fills all the same, the runs give up what they do not need, and the sidecar is told to stop
 // feeding its program.
 //
 // The blocks lie in a mailbox of their own, like the items of an AsideQueue and by the same facts. A send's number is
@@ -97,6 +97,7 @@ class RetainedReads {
   struct Reach {
     RingSize ring;
     uint32_t last_second = 0;
+    DeliveryNumber last_block;
   };
   struct Leaving {
     uint64_t id = 0;

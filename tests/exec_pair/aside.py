@@ -30,6 +30,9 @@ class Aside:
     def items(self):
         return self._exported("--set-aside")
 
+    def in_doubt(self):
+        return [bytes.fromhex(each["payload"]) for each in self._exported()[1:]]
+
     def window(self):
         return self._exported()[0]
 

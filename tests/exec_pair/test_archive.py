@@ -214,7 +214,7 @@ def test_an_export_fails_if_the_only_disk_left_had_missed_some_files(lab, run, p
 
 
 def test_files_that_come_and_go_cost_no_protection(lab, run, peer, port):
-    run(ANSWER_WITH_THE_NUMBER, "--retain-for", 1)
+    run(ANSWER_WITH_THE_NUMBER, "--retain-for", 1, "--retain-bytes", 0)
     association = peer.connect(port)
     for first in range(0, 300, 5):
         exchange(peer, association, range(first, first + 5))
@@ -235,7 +235,7 @@ def test_an_export_without_one_of_the_disks_says_so(lab, run, peer, port, aside)
 
 
 def test_a_living_program_releases_its_files(lab, run, peer, port, aside):
-    run(ANSWER_WITH_THE_NUMBER, "--retain-for", 3)
+    run(ANSWER_WITH_THE_NUMBER, "--retain-for", 3, "--retain-bytes", 0)
     exchange(peer, peer.connect(port), range(200))
     eventually(lambda: (files(lab, "a"), files(lab, "b"), aside.retained()) == (set(), set(), []))
 
@@ -259,17 +259,15 @@ def test_a_program_waits_while_no_disk_has_room(lab, run, peer, port, aside):
     eventually(lambda: gauge("retained_reads_full") == 0)
 
 
-def test_a_program_whose_queue_fills_the_disks_is_not_fed_until_it_has_caught_up(lab, run, peer, port, aside):
-    text = """
-ours, queue = listening().accept()[0], []
-while sys.stdin not in select.select([ours, sys.stdin], [], [])[0]: queue.append(ours.recv(1 << 16))
-for message in queue: ours.send(message[:4])
-while message := ours.recv(1 << 16): ours.send(message[:4])
-"""
+def shrink_disks(lab, size):
     for node in "ab":
         folder = lab.folder / node / "state/retained-lab"
-        subprocess.run(["mount", "-m", "-t", "tmpfs", "-o", "size=8M", "small", folder], check=True)
-    program, association = run(text, "--retain-for", 0.1), peer.connect(port)
+        subprocess.run(["mount", "-m", "-t", "tmpfs", "-o", f"size={size}", "small", folder], check=True)
+
+
+def test_a_program_is_not_fed_while_the_copies_of_its_stated_time_fill_the_disks(lab, run, peer, port, aside):
+    shrink_disks(lab, "8M")
+    program, association = run(ANSWER_WITH_THE_NUMBER, "--retain-for", 12), peer.connect(port)
     for each in messages(range(380)):
         peer.send(association, each)
     eventually(lambda: any("retained_reads_unsaved" in (lab.folder / f"{node}.log").read_text() for node in "ab"))
@@ -280,9 +278,23 @@ while message := ours.recv(1 << 16): ours.send(message[:4])
     kept = aside.retained()
     assert kept == messages(range(len(kept))) and 0 < len(kept) <= 380
 
-    program.tell()
     peer.await_messages(381)
     eventually(lambda: (gauge("retained_reads_filling"), gauge("retained_reads_full")) == (0, 0))
+
+
+def test_a_ring_that_outgrows_the_disks_gives_up_its_oldest_and_counts_them(lab, run, peer, port, aside):
+    shrink_disks(lab, "40M")
+    program, association = run(ANSWER_WITH_THE_NUMBER, "--retain-for", 1), peer.connect(port)
+    for first in range(0, 1500, 25):  # more than half of a disk
+        exchange(peer, association, range(first, first + 25))
+        time.sleep(0.25)
+    program.stop()
+    eventually(lambda: gauge("retained_reads_bytes") <= 3 << 18 and files(lab, "a") == files(lab, "b"))
+    time.sleep(2)  # Each machine trims its files once a second.
+    kept = aside.in_doubt()
+    assert 300 < len(kept) < 1000 and kept == messages(range(1500 - len(kept), 1500))
+    assert aside.window()["left_without_receipt"] == 1500 - len(kept)
+    assert gauge("retained_reads_filling") == 0
 
 
 @pytest.mark.parametrize("earlier", EARLIER)

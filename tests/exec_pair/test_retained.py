@@ -1,11 +1,15 @@
-"""The pair keeps a copy of each read, so that no wrong guess about a finished message destroys it."""
+"""The pair keeps a copy of each read in a ring, and an export says what that covers."""
 
+import json
 import shutil
 import time
 
+import pytest
 from lab import eventually
 from test_commits import ECHO, answers_of_a_successor
 from test_reads import diameter
+
+BRIEFLY = "--retain-for", 0.1, "--retain-bytes", 0
 
 
 def test_a_request_whose_read_a_late_answer_follows_can_be_recovered(run, peer, port, aside):
@@ -27,14 +31,14 @@ while message := ours.recv(100):
         peer.await_last(b"%d" % number)
     first.crash()
     assert b"second" not in answers_of_a_successor(run, peer, association)
-    (line,) = [each for each in aside.command("export", "--retained").splitlines() if b"second".hex() in each]
-    aside.command("import", input=line + "\n")
+    (line,) = [each for each in aside.command("export").splitlines() if b"second".hex() in each]
+    aside.command("import", input=aside.command("export", "--name", json.loads(line)["name"]))
     aside.command("feed", "--all")
     peer.await_last(b"second")
 
 
 def test_copies_expire_while_the_program_lives_and_stay_when_it_ends(lab, run, peer, port, aside):
-    first, association = run(ECHO % "", "--retain-for", 0.1), peer.connect(port)
+    first, association = run(ECHO % "", *BRIEFLY), peer.connect(port)
     peer.send(association, b"outlived")
     peer.await_messages(1)
     eventually(lambda: aside.retained() == [])
@@ -46,7 +50,7 @@ def test_copies_expire_while_the_program_lives_and_stay_when_it_ends(lab, run, p
     second.stop()
     lab.kill(primary := lab.primary())
     shutil.rmtree(lab.folder / primary / "state")
-    run(ECHO % "", "--retain-for", 0.1).await_turn()
+    run(ECHO % "", *BRIEFLY).await_turn()
     lab.start(primary)
     lab.await_protection()
     peer.send(association, b"outlived")
@@ -55,14 +59,55 @@ def test_copies_expire_while_the_program_lives_and_stay_when_it_ends(lab, run, p
     assert (aside.retained(), aside.items()) == ([b"last"], [])
 
 
-def test_no_copy_expires_while_an_answer_is_owed(run, peer, port, aside):
-    run(ECHO % "if message == b'held': continue", "--retain-for", 0.1)
-    association = peer.connect(port)
-    for each in b"held", b"answered":
+def exchange(peer, association, *payloads):
+    for each in payloads:
         peer.send(association, each)
-    peer.await_messages(1)
+    peer.await_last(payloads[-1])
+
+
+def test_by_default_no_copy_without_a_receipt_expires_and_each_is_in_doubt_once_its_program_ends(
+    run, peer, port, aside
+):
+    began = int(time.time())
+    program = run(ECHO % "if message == b'held': continue", "--retain-for", 0.1)
+    exchange(peer, peer.connect(port), b"held", b"answered")
     time.sleep(2.5)
-    assert aside.retained() == [b"held", b"answered"]
+    assert (aside.retained(), aside.in_doubt()) == ([b"held", b"answered"], [])
+    program.stop()
+    assert aside.in_doubt() == [b"held", b"answered"]
+    window = aside.window()
+    assert began <= window["from"] <= window["to"] - 2
+    assert (window["left_without_receipt"], window["whole"], window["messages"]) == (0, True, 2)
+
+
+def test_copies_with_a_receipt_are_not_in_doubt(run, peer, port, aside):
+    program = run(ECHO % "", "--finished-by", "rest")
+    exchange(peer, peer.connect(port), b"done")
+    program.stop()
+    assert (aside.retained(), aside.in_doubt()) == ([b"done"], [])
+
+
+def test_the_ring_keeps_its_latest_bytes_and_the_export_counts_the_others(run, peer, port, aside):
+    program, association = run(ECHO % "", "--retain-for", 0, "--retain-bytes", "1KiB"), peer.connect(port)
+    exchange(peer, association, b"first", b"second")
+    left_at = int(time.time())
+    time.sleep(1.1)
+    latest = [b"%060d" % number for number in range(20)]
+    exchange(peer, association, *latest)
+    eventually(lambda: aside.window()["left_without_receipt"] >= 2)
+    program.stop()
+    kept, window = aside.in_doubt(), aside.window()
+    assert 5 <= len(kept) <= 20 and kept == latest[-len(kept) :]
+    assert window["left_without_receipt"] == 22 - len(kept) and window["from"] > left_at
+
+
+@pytest.mark.parametrize("contract, left", [((), 3), (("--finished-by", "rest"), 0)], ids=["none", "rest"])
+def test_without_copies_the_export_still_counts_the_reads_that_had_no_receipt(run, peer, port, aside, contract, left):
+    program = run(ECHO % "", "--retain-for", 0, *contract)
+    exchange(peer, peer.connect(port), b"1", b"2", b"3")
+    time.sleep(2.5)
+    program.stop()
+    assert (aside.retained(), aside.window()["left_without_receipt"]) == ([], left)
 
 
 def test_an_open_diameter_request_outlasts_its_retained_copy(run, peer, port, aside):
@@ -71,14 +116,14 @@ ours = listening().accept()[0]
 held = ours.recv(100)
 while message := ours.recv(100): ours.send(message[:4] + bytes(1) + message[5:])
 """
-    program, association = run(text, "--replay", "diameter", "--retain-for", 0.1), peer.connect(port)
+    program, association = run(text, "--replay", "diameter", *BRIEFLY), peer.connect(port)
     for number in range(10_000):
         peer.send(association, diameter(0x80, number))
     peer.await_messages(9_999)
     eventually(lambda: aside.retained() == [])
     program.kill()
-    run(text, "--replay", "diameter").await_turn()
-    assert aside.await_payloads(1) == [diameter(0x80, 0)]
+    run(text.replace("held = ours.recv(100)", ""), "--replay", "diameter")
+    assert peer.await_messages(10_000)[-1] == diameter(0, 0)
 
 
 def test_a_drop_spares_the_copies_of_the_program_at_work(run, peer, port, aside):

@@ -20,7 +20,7 @@ def gateway(lab, monkeypatch):
     monkeypatch.setattr(the_lab, "SERVICE", [ADDRESS])
     monkeypatch.setattr(the_lab, "_SINGLE", the_lab._SINGLE + "wal.always = false\n")
     lab.start("t") if "t" in lab.processes else lab.add_single("t", ADDRESS, "203.0.113.31")
-    yield ["-g", lab.endpoint("t")]
+    yield ["--pair", "peer", "-g", lab.endpoint("t")]
     lab.kill("t")
 
 

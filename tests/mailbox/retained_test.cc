@@ -218,6 +218,18 @@ TEST_F(Retaining, WhenTheRoomIsFullAnEndedRunKeepsOnlyItsLastSeconds) {
   EXPECT_THAT(Retained(a()), ElementsAre("needed", "last", "at work", large));
 }
 
+TEST_F(Retaining, TheRoomOfTheRunAtWorkReturnsAsItsCopiesAge) {
+  a().config.receive_memory = kMiB;
+  Retain(owner, {.run = 1, .second = 1, .ring_seconds = 5}, large);
+  Retain(owner, {.run = 1, .second = 2, .ring_seconds = 5}, large);
+  Retain(owner, {.run = 1, .second = 6, .ring_seconds = 5});
+  Run(500ms);
+  ASSERT_TRUE(a().server.RetainedOf("app")->is_full());
+  Retain(owner, {.run = 1, .second = 7, .ring_seconds = 5});
+  Run(500ms);
+  EXPECT_THAT(Retained(a()), ElementsAre(large));
+}
+
 class ReplacedOwner : public Retaining {
  protected:
   ReplacedOwner() {

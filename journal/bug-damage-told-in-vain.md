@@ -1,5 +1,7 @@
 # A spool said `damaged` though nothing was lost
 
+The lists of empty copies were replaced: [every whole copy leaves a spool](seal.md).
+
 Found by reading the salvage. Status: mended.
 
 **How it showed.** One machine's WAL was damaged in the middle, and the other's copy had everything. `ReadSpool` still ended with `SpoolDamaged`.

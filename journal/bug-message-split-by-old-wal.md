@@ -1,5 +1,7 @@
 # A message whose fragments an old WAL had split was in no spool
 
+Leftovers were replaced: [a spool is sealed before it is read](seal.md).
+
 The comparison of logs and probation were replaced: [nothing resumes without proof](proof-only.md).
 
 Review: B12 (L14). Found by an outside review. Status: mended.

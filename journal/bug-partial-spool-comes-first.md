@@ -1,5 +1,7 @@
 # A stream's newest messages were spooled out before its older ones
 
+The timed waits were replaced: [a spool is sealed before it is read](seal.md).
+
 Found by the outside check of the clients' records. Status: mended.
 
 **How it showed.** The primary lost power while a standby was catching up. The application got the standby's spool at once, and about 8,700 older messages of the same streams when the primary had booted.

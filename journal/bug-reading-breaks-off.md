@@ -1,5 +1,7 @@
 # A spool's reading broke off with no fault, and its reader got messages twice
 
+Leftovers were replaced: [a spool is sealed before it is read](seal.md).
+
 Found by the outside check of the promises (`spool`, seed 270111, at 94afda06). Status: mended.
 
 **How it showed.** Amid the reading of a lineage's second spool, the application got a third `Spooled`. It then got again, flagged, the 274 messages that it had read last.

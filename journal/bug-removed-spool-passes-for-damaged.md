@@ -1,5 +1,7 @@
 # A spool that had just been removed passed for damaged
 
+A file that vanishes [now counts as damage](seal.md), unless the command has removed it.
+
 Review: new. Found by a tester. Status: mended.
 
 **How it showed.** An application read a spool within a second of `hitless spool remove`. It was told that the spool was damaged, and the gateway raised `spool_damaged`, though the disk was sound.

@@ -1,5 +1,7 @@
 # A cut-off primary went on beside its successor
 
+The withholding, the flags and the rule that ignored peers were replaced: [a spool is sealed before it is read](seal.md).
+
 Found by the outside checks of the core and of the clients' record. Status: partly mended.
 
 **How it showed.** The standby died, and the primary then lost its link and management networks. The mate returned and made a cold start. In 4 s of its reign the old primary sent 840 new DATA or SACK chunks.

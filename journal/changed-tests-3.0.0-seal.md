@@ -1,6 +1,6 @@
 # Tests that the seal has changed
 
-An ended lineage's spools are now sealed before they are read. So no test can demand any longer that a spool is offered after a timer, or that a copy which comes later is offered.
+An ended lineage's spools are now [sealed](seal.md) before they are read. So no test can demand any longer that a spool is offered after a timer, or that a copy which comes later is offered.
 The new demands are in `tests/mailbox/seal_test.cc`, whose cases are named `Sealing.*` below.
 
 | test | it demanded | it demands now, and why that is as strict |
@@ -23,4 +23,10 @@ The new demands are in `tests/mailbox/seal_test.cc`, whose cases are named `Seal
 | `UnsavedSpool`, its fixture | The primary went on alone for 1 s before its disk was wiped. | For 0.5 s. After 1 s the record notes a position that is lost, so the spool is rightly damaged, which is not these tests' subject. |
 | `ArbiterTest.KeepsSinceWhenTheHoldersAreTheSame` | A field that is gone. | The roll, which replaces it. `TheLargestRecordFits` has the largest roll. |
 | `test_restoring.py`: `..._of_a_queue_that_was_emptied`, `..._a_late_copy_exports_no_message_that_was_released` | The first failed. In the second the stale spool was read at once. | The first passes, and no spool is left. In the second the operator first gives the machine up. Both verdicts are the same. |
+| Eleven cases of `PrimaryWithoutMateAndArbiter`, two of `LonePrimaryThatRestartsInAnOutage`, `ForgetfulArbiter.ThatConfirmsAStalePrimaryHasItsMessagesFlagged`, `test_doubted_messages.py`, `FollowerReturns.InAnOutageAndNeedsAllItsTimeAgain...` | A cut-off primary withholds or flags what its mate may have given from a spool. | The mate gives nothing (`LonePrimarysLineage.IsNotOfferedByTheMateWhileThatPrimaryMayServeIt`), and the primary delivers (`CutOffPrimary.DeliversTheMessagesThatItsMateHadToo`). No repeat is stricter than a flagged one. |
+| `ForgetfulArbiter.LetsNoStalePrimaryRepeatMessagesBeforeItsMateIsBack`, `KnownBugThatConfirmsAStalePrimaryRepeatsNothingThatWasSpooled` | The stale primary delivers nothing. The second failed. | The message comes once, counted on both machines: `GivesItsMessageOnceThoughAnOlderArbiterConfirmsThatPrimary`. |
+| `CutOffPrimary.TakesMessagesForAnAbsentApplicationOnlyWhile...`, `TakesNoneAsItWakesFromALongPause` | It takes no message for an application that may have had its last notice of the lineage. | It takes them. That notice, `Spooled`, now waits for its copy. |
+| `OneSegment.KnownBugPrimaryThatSharesNoNetworkStops...`, `sim.known_bug_lone_primary_withholds` | They failed. | The first is a proved limit. The seed of the second passes. |
+| `lineages.pml`, and two of its defects | No primary delivers unflagged what was read from a spool. | `sealed.pml` demands that none delivers it at all. |
+| six mutants of leftovers, waits, forgetting and the cut-off | | Their code is gone. Six new ones plant bugs in the seal. |
 | the simulator | | Stricter. The application also reads while the primary is alone. While the disks are intact and no machine was given up, nothing comes from a spool whose commit or release was confirmed, and no spool is damaged. Otherwise a message in a late spool counts as delivered once the operator has exported it. |

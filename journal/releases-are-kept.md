@@ -1,5 +1,7 @@
 # Releases are kept for as long as a machine may need them
 
+The rules for forgetting were replaced: [a released seal stands for the names](seal.md).
+
 **Decision.** The log keeps every released name, in pieces of 16,384 that are stored, sent and restated one at a time. Only the primary forgets, by a fact, and a whole lineage at once.
 It forgets a lineage when no machine can hold a copy of it any more, or when the memory is full, which it logs.
 

@@ -170,12 +170,11 @@ void Attachment::Mention(AssociationId id, ByteBuffer& out) {
 void Attachment::Welcome(ByteBuffer& out) {
   const Position& position = mailbox_.position();
   welcomed_ = true;
-  flagged_ = std::max(position.maybe_seen, position.doubt.through);
   accepted_ = position.LastRequestOf(share_);
   AppendRecord(out, frame::Attached{.term = term_,
                                     .last_request = accepted_,
                                     .committed = position.committed,
-                                    .maybe_seen = flagged_,
+                                    .maybe_seen = std::max(position.maybe_seen, position.doubt.through),
                                     .send_memory = send_memory_,
                                     .checkpoint = resuming_ ? Bytes() : position.checkpoint,
                                     .first_owner = predecessor_ == InstanceId{} && position.generation == 0,
@@ -185,10 +184,6 @@ void Attachment::Welcome(ByteBuffer& out) {
                                     .peers = peer_terms_,
                                     .predecessor = predecessor_,
                                     .wal_resumption = service_.associations.first_since_wal().value});
-}
-
-bool Attachment::WouldLackFlags() const {
-  return welcomed_ && HasMessage(mailbox_, std::max(delivered_, flagged_), mailbox_.position().doubt.through);
 }
 
 frame::MailboxVoucher Attachment::Vouch() const {

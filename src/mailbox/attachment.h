@@ -38,8 +38,6 @@ class Attachment {
   void OfferAtMost(uint64_t ahead) { offers_ahead_ = ahead; }  // of what it has been sent
   void AskToYield() { yielding_ = std::max(yielding_, Yielding::kToAsk); }
   bool is_welcomed() const { return welcomed_; }
-  // Messages that it has yet to get have come into doubt since its welcome, which alone tells a library what to flag.
-  bool WouldLackFlags() const;
   bool is_asked_to_yield() const { return yielding_ != Yielding::kNo; }
   Duration IdleFor(Instant now);  // Call it at short intervals.
   void ExcuseIdleness() { idleness_.Restart(); }
@@ -100,7 +98,6 @@ class Attachment {
   Idleness idleness_;
   Trial trial_;
 
-  DeliveryNumber flagged_;  // by its welcome
   DeliveryNumber delivered_;
   DeliveryNumber last_given_;  // A worker passes over the deliveries of the others.
   DeliveryNumber passed_;      // whose offer has passed the gate

@@ -14,7 +14,7 @@
 // Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
 namespace hitless::mailbox {
 
-// Which deliveries any instance may have had already, from the spool of a mate: see CopiedMessages.
+// Which deliveries any instance may have had already, from the spool of a mate. Only version 2.0.1 records one.
 struct Doubt {
   DeliveryNumber through;
   bool covers_held = false;  // Some such messages are not in the mailbox yet, since they wait for a missing chunk.

@@ -60,7 +60,6 @@ Instant FairOrder::Step(Instant now, const Service& service, const std::string& 
   next_ends_at_ = step.after + step.by.size();
   if (!step.by.empty() && step.by.back() != next_ends_at_) {
     service.recorder.Record(step);
-    if (service.copied) service.copied->OnOvertaken(step);
   }
   if (step.after > front && (!step.by.empty() || step.after > sorted_through_)) return due_at_;
   sorted_through_ = will_sort_;

@@ -346,7 +346,7 @@ struct Role {
   // The last lineage that this process has stopped serving without a handover. It keeps its copy until a successor or a
   // spool has each unconsumed message.
   std::optional<Lineage> stepped_aside_from;
-  DeliveryNumber doubted;  // Any instance may have had the deliveries up to here from a spool, even those already sent.
+  DeliveryNumber doubted;   // From 2.0.1 only: any instance may have had the deliveries up to here from a spool.
   std::string spool_waits;  // If one does: for which machine, and what an operator can do.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }

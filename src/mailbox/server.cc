@@ -472,7 +472,6 @@ void Server::Announce(const Connection& connection) {
     role.last_read = connection.attachment->last_request();
     role.request_window = connection.window.size();
     role.is_watching = connection.attachment->is_watched();
-    role.doubted = service_->store.PositionOf(connection.application).doubt.through;
   }
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
   outbox_.SendNow(connection.id, Encode(role));
@@ -500,7 +499,6 @@ Instant Server::Flush(Instant now) {
     if (service_) FreeReplicatedCommits();
   }
   const bool more_to_end = ReviewDisputes();
-  if (service_ && service_->copied) FlagCopiedMessages(now);
   const Instant sweeps_at = service_ ? KeepOrdersFair(now) : kNever;
   if (connections_.empty() && !more_to_end) return sweeps_at;
   Instant deadline = more_to_end ? now : std::min(sweeps_at, asked_at_ + frame::kRoleInterval);

@@ -132,8 +132,6 @@ class Server {
   bool HasLetGo(uint32_t former_owner) const;
   void Rename(Connection& connection, InstanceId instance);
   bool DeliverTo(Connection& connection);
-  bool IsWithheldFrom(const Connection& connection);
-  void FlagCopiedMessages(Instant now);
   void OnPing(Connection& connection, const frame::Ping& ping);
   bool ReviewDisputes();
   Instant ConsiderCandidate(Instant now, Connection& candidate);

@@ -31,10 +31,6 @@ void Server::CountCrashes(const std::string& application) {
 
 bool Server::DeliverTo(Connection& connection) {
   Attachment& attachment = *connection.attachment;
-  if (IsWithheldFrom(connection) || attachment.WouldLackFlags()) {
-    attachment.ExcuseIdleness();
-    return false;
-  }
   const auto counted = redeliveries_.find(connection.application);
   if (counted == redeliveries_.end() || !config_.max_deliveries.contains(connection.application))
     return attachment.Deliver();

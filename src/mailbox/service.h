@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/deferred_bytes.h"
-#include "mailbox/copied_messages.h"
 #include "mailbox/protocol.h"
 #include "mailbox/store.h"
 
@@ -48,9 +47,8 @@ struct Service {
   sctp::Store& associations;
   Recorder& recorder;
   sctp::Engine& engine;
-  bool from_wal = false;             // A WAL may have forgotten offering what it holds.
-  std::optional<Lineage> former;     // the lineage that this one replaced
-  CopiedMessages* copied = nullptr;  // null if there is no mate
+  bool from_wal = false;          // A WAL may have forgotten offering what it holds.
+  std::optional<Lineage> former;  // the lineage that this one replaced
 };
 
 }  // namespace hitless::mailbox

@@ -30,7 +30,6 @@ void Ingress::OnPacket(const sctp::Datagram& datagram) {
 }
 
 void Ingress::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
-  if (cut_off_.Ignores(store_, datagram)) return;
   received_at_ = context_.watch.awake();
   if (keep_alive_.is_active() && arrival != sctp::Arrival::kAnsweredByStandby && arrival != sctp::Arrival::kReplayed) {
     const KeepAlive::Answer answer = keep_alive_.OnPacket(datagram);

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "node/cut_off.h"
 #include "node/egress.h"
 #include "node/fair_queue.h"
 #include "node/input_queue.h"
@@ -32,8 +31,6 @@ class Ingress {
   void OnPacket(const sctp::Datagram& datagram);
   void OnRelayed(const link::Relay& relay);
 
-  CutOff& cut_off() { return cut_off_; }
-
   // Each returns a deadline.
   Instant ProcessQueued();
   Instant EndTurn(Duration gate_shut_for);
@@ -61,7 +58,6 @@ class Ingress {
   const sctp::Store& store_;
   sctp::Engine& engine_;
   const Egress& egress_;
-  CutOff cut_off_{context_};
   KeepAlive keep_alive_;
   std::function<void()> report_load_;
   InputQueue queued_;  // while nobody's packets can be taken

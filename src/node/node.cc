@@ -59,7 +59,6 @@ void Node::FinishRecovery(Joining& joining) {
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
-  if (primary()) primary()->ingress().cut_off().Step(server_);
   primary() ? primary()->engine().Expect(datagrams) : sctp::Expect(replica_->associations, datagrams);
   for (const sctp::Datagram& datagram : datagrams) {
     if (self_test_.Takes(replica_->associations, datagram)) continue;
@@ -325,7 +324,6 @@ void Node::RaiseFormatOnceUpgraded() {
 Instant Node::Flush() {
   const Instant now = context_.watch.now();
   if (!primary()) return server_.Flush(now);
-  if (copied_) copied_->Step(context_.membership.is_followed(), context_.membership.may_be_given_up());
   // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
   // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
   const Instant input = primary()->ingress().ProcessQueued();

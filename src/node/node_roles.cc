@@ -92,12 +92,7 @@ void Node::BecomePrimary(Role former) {
     primary()->log().RaiseFormat(mate.alive() ? std::min(former_format_, mate.format()) : former_format_);
   }
   FollowMatesVersion();
-  mailbox::Service service = primary()->service();
-  if (!context_.config.pair.single) {
-    service.copied = &copied_.emplace(service.store, service.associations, context_.environment,
-                                      context_.membership.was_long_away());
-  }
-  server_.Serve(context_.watch.now(), service);
+  server_.Serve(context_.watch.now(), primary()->service());
 }
 
 void Node::BecomeStandby() {

@@ -35,8 +35,7 @@ void NoteKeeper::Write(pair::Incarnation mate, pair::LogStamp stamp) {
                             .self = membership_.self().incarnation,
                             .mate = mate,
                             .stamp = stamp,
-                            .last_turn = watch_.now(),
-                            .in_touch_at = membership_.in_touch_at()};
+                            .last_turn = watch_.now()};
   if (std::exchange(note_, note) != note) environment_.NoteRevealed(note);
 }
 

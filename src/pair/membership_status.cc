@@ -46,18 +46,6 @@ Instant Membership::unrivalled_until() const {
   return context_.config.single ? kNever : confirmed_at() + context_.config.knock_timeout();
 }
 
-Instant Membership::GivenUpIfSilentSince() const {
-  return context_.watch.now() - (context_.mate.cold_start_after() - context_.config.knock_timeout());
-}
-
-bool Membership::may_be_given_up() const {
-  return primary() && may_be_superseded() && std::max(confirmed_at(), followed_at_) < GivenUpIfSilentSince();
-}
-
-bool Membership::is_cut_off() const {
-  return may_be_given_up() && !context_.mate.HasAnsweredSince(GivenUpIfSilentSince());
-}
-
 bool Membership::is_followed() const {
   const NodeStatus& said = context_.mate.node_status();
   return context_.mate.HasAnsweredSince(kLongAgo) && (said.role == Role::kCatchingUp || said.role == Role::kStandby) &&

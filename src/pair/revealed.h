@@ -18,8 +18,7 @@ struct Revealed {
   Incarnation self;
   Incarnation mate;  // the only other that may have revealed more; zero if none may
   LogStamp stamp;
-  Instant last_turn;    // by this machine's clock, so the mate is not told
-  Instant in_touch_at;  // likewise: see Membership
+  Instant last_turn;  // by this machine's clock, so the mate is not told
 
   bool was_alone() const { return mate == Incarnation{}; }
   friend bool operator==(const Revealed&, const Revealed&) = default;

@@ -49,11 +49,24 @@ function(lineages_test name)
 endfunction()
 
 lineages_test(stale_primary_is_deposed_and_a_sound_one_is_not)
-foreach(defect OUTDATED_RECORD_IS_ENDED OUTDATED_RECORD_IS_FOLLOWED VOID_RECORD_DEPOSES_ANY_PRIMARY
-               ARBITER_ALONE_CLEARS_A_PRIMARY NOTHING_IS_WITHHELD)
+foreach(defect OUTDATED_RECORD_IS_ENDED OUTDATED_RECORD_IS_FOLLOWED VOID_RECORD_DEPOSES_ANY_PRIMARY)
   string(TOLOWER ${defect} name)
   lineages_test(catches_${name} ${defect})
 endforeach()
+
+# When a spool may be read, with a spare. The arguments bound the swaps, the boots and the restorations.
+function(sealed_test name)
+  model_test(${name} ${ARGN})
+  set_tests_properties(model.${name} PROPERTIES ENVIRONMENT MODEL=sealed)
+endfunction()
+
+sealed_test(sealed_spool_is_exact_through_a_boot 4 1 0)
+sealed_test(sealed_spool_is_exact_though_the_arbiter_forgets_a_spare 5 0 1)
+foreach(defect SPOOL_IS_NOT_SEALED ROLL_ALONE_SEALS EVERY_COPY_IS_MERGED FOLLOWER_IS_NOT_NAMED)
+  string(TOLOWER ${defect} name)
+  sealed_test(catches_${name} 4 0 1 ${defect})
+endforeach()
+sealed_test(catches_an_arbiter_that_alone_clears_a_member 5 0 1 ARBITER_ALONE_CLEARS_A_MEMBER)
 
 # Two machines whose records give them the same side.
 model_test(side_in_use_is_not_taken 0 3 0)

@@ -1,12 +1,11 @@
-/* A primary that sleeps or is cut off, while the arbiter goes back in time: void records, and mailbox::CopiedMessages.
+/* A primary that sleeps or is cut off, while the arbiter goes back in time: void records.
 
-   Both machines begin with one unread message. The operator may copy the store, and put that copy back or empty it.
+   The operator may copy the store, and put that copy back or empty it.
    Time appears only as an order: a primary's confirmation lapses before its mate may give it up.
 
    The properties:
    - No machine gives up its copy for a primary that is behind it.
    - No lineage is ended against a confirmed primary that has the latest state, and no void record deposes that one.
-   - Once the message has been read from a spool, no primary delivers it without a flag.
 
    The arguments of check.sh bound the epochs, the crashes and what the operator does. */
 
@@ -29,10 +28,7 @@ byte role[2];
 byte lineage[2] = 1; /* of each machine's furthest copy */
 byte epoch[2] = 1;
 bit lapsed[2];
-bit has_lapsed[2]; /* since its mate last followed it */
 byte last_epoch = 1; /* stands for the rules of lineage_names.h */
-bit spooled;
-bit read_from_spool;
 byte crashes;
 byte resets;
 
@@ -62,13 +58,11 @@ inline Lead(m) {
   last_epoch++;
   epoch[m] = last_epoch;
   role[m] = PRIMARY;
-  lapsed[m] = false;
-  has_lapsed[m] = false
+  lapsed[m] = false
 }
 
 inline ColdStart(m) {
   assert(!IsSound(Mate(m)));
-  spooled = spooled || lineage[m] == 1;
   Lead(m);
   lineage[m] = epoch[m];
   Write(m)
@@ -80,7 +74,6 @@ inline Follow(m) {
   lineage[m] = lineage[Mate(m)];
   epoch[m] = epoch[Mate(m)];
   lapsed[Mate(m)] = false;
-  has_lapsed[Mate(m)] = false;
   store.has_standby = true
 }
 
@@ -99,16 +92,6 @@ inline Follow(m) {
 #else
 #define VoidDeposes(m) (store.epoch > epoch[m])
 #endif
-#ifdef DEFECT_ARBITER_ALONE_CLEARS_A_PRIMARY
-#define Flags(m) false
-#else
-#define Flags(m) has_lapsed[m]
-#endif
-#ifdef DEFECT_NOTHING_IS_WITHHELD
-#define Withholds(m) false
-#else
-#define Withholds(m) lapsed[m]
-#endif
 
 #define IsSilent(m) (role[m] == JOINING || (role[m] == PRIMARY && lapsed[m]))
 #define HasForgotten(m) (store.primary == EMPTY || store.epoch < epoch[m] || (store.primary == VOID && !VoidDeposes(m)))
@@ -116,12 +99,11 @@ inline Follow(m) {
 #define Steps(m) \
   :: d_step { crashes < CRASHES && role[m] != JOINING -> crashes++; role[m] = JOINING } \
   :: d_step { role[m] == PRIMARY -> lapsed[m] = true } \
-  :: d_step { IsNamed(m) -> has_lapsed[m] = has_lapsed[m] || lapsed[m]; lapsed[m] = false } \
+  :: d_step { IsNamed(m) -> lapsed[m] = false } \
   :: d_step { IsNamed(m) -> store.has_standby = false } \
   :: d_step { role[m] == PRIMARY && HasForgotten(m) && role[Mate(m)] != PRIMARY -> Write(m) } \
   :: d_step { role[m] == PRIMARY && store.primary == Mate(m) && store.epoch > epoch[m] -> role[m] = JOINING } \
   :: d_step { role[m] == PRIMARY && store.primary == VOID && VoidDeposes(m) -> assert(!IsSound(m)); role[m] = JOINING } \
-  :: d_step { role[m] == PRIMARY && lineage[m] == 1 && !Withholds(m) -> assert(Flags(m) || !read_from_spool) } \
   :: d_step { role[m] == STANDBY && !store.has_standby -> role[m] = JOINING } \
   :: d_step { role[m] == STANDBY && store.has_standby && store.epoch == epoch[m] && last_epoch < REVISIONS -> \
               Lead(m); Write(m) } \
@@ -142,7 +124,6 @@ end:
   :: d_step { Copy(backup, store) }
   :: d_step { resets < RESETS -> resets++; Copy(store, backup) }
   :: d_step { resets < RESETS -> resets++; store.primary = EMPTY; store.epoch = 0; store.has_standby = false }
-  :: d_step { spooled -> read_from_spool = true }
   Steps(0)
   Steps(1)
   od

@@ -16,24 +16,26 @@ class CutOffPrimary : public WalOnDisk {
   }
 };
 
-TEST_F(CutOffPrimary, TakesMessagesForAnAbsentApplicationOnlyWhileNobodyCanHaveGivenItUp) {
-  pair.RunFor(12s);
+// No spool of its lineage is offered until it has handed its copy in, so whatever it takes will be delivered.
+TEST_F(CutOffPrimary, TakesMessagesAndCallsForAnAbsentApplication) {
+  pair.RunFor(1min);
   EXPECT_TRUE(IsSackedWithin(100ms));
-  pair.RunFor(1500ms);
-  pair.Greet(Side::kA, "other");
-  EXPECT_FALSE(IsSackedWithin(1s));
   ++pair.peer_port;
-  EXPECT_FALSE(pair.Open(Side::kA));
-  --pair.peer_port;
-
-  pair.without_arbiter.reset();
-  pair.RunFor(2s);
-  EXPECT_TRUE(IsSackedWithin(100ms));
+  EXPECT_TRUE(pair.Open(Side::kA));
 }
 
-TEST_F(CutOffPrimary, TakesNoneAsItWakesFromALongPause) {
-  pair.PauseBoth(20s);
-  EXPECT_FALSE(IsSackedWithin(1s));
+TEST_F(CutOffPrimary, DeliversTheMessagesThatItsMateHadToo) {
+  pair.without_arbiter.reset();
+  pair.Start(Side::kB);
+  pair.RunFor(2s);
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  pair.PowerOff(Side::kB);
+  pair.RunFor(2s);
+  pair.arbiter_away = true;
+  pair.RunFor(1min);
+  pair.Bid(Side::kA, {1}, 65536);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.messages_delivered, 2U);
 }
 
 TEST_F(CutOffPrimary, GoesOnServingAnApplicationThatItHears) {

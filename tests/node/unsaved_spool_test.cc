@@ -1,23 +1,11 @@
 // Real nodes and real shelves: where a spool gets to, and what the pair says of it meanwhile.
-#include <gtest/gtest.h>
-
-#include "../sim/world/spool_folder.h"
-#include "small_pair.h"
-#include "spool/shelf.h"
+#include "shelves_fixture.h"
 
 namespace hitless::node {
 namespace {
 
-class UnsavedSpool : public ::testing::Test, private EventLog {
+class UnsavedSpool : public NodesWithShelves {
  protected:
-  UnsavedSpool() {
-    pair.on_spool_order = [this](Side side, spool::Order order) {
-      if (const auto* const view = std::get_if<spool::View>(&order)) views_[Index(side)] = *view;
-      shelves_[Index(side)]->Execute(std::move(order));
-    };
-    for (const Side side : kSides) shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
-  }
-
   // A drops B, and then comes back empty. So B's stale copy is the last, and B spools it.
   void LeaveTheLastCopyWithB() {
     pair.Form();
@@ -35,19 +23,6 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
     ASSERT_EQ(pair.node(Side::kB).status().spools.size(), 1);
   }
 
-  void RunFor(Duration duration) {
-    for (Duration passed{}; passed < duration; passed += 10ms) {
-      for (const Side side : kSides) RunShelf(side);
-      pair.RunFor(10ms);
-    }
-  }
-
-  void RestartShelf(Side side) {
-    spool::Shelf& shelf = shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
-    shelf.Execute(spool::Inspect{});
-    shelf.Execute(views_[Index(side)]);
-  }
-
   void ExpectProtected(bool expected) {
     for (const Side side : kSides) {
       const Status status = pair.node(side).status();
@@ -56,32 +31,7 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
     }
   }
 
-  Side primary() const { return pair.node(Side::kA).role() == Role::kPrimary ? Side::kA : Side::kB; }
   bool MayStop(Side side) const { return !pair.node(primary()).status().why_not_stop[Index(side)]; }
-  sim::SpoolFolder& folder(Side side) { return folders_[Index(side)]; }
-
-  fuzz::SmallPair pair;
-  bool calls_get_through = true;
-
- private:
-  void RunShelf(Side side) {
-    if (pair.paused == side) return;
-    spool::Shelf& shelf = *shelves_[Index(side)];
-    shelf.Step();
-    spool::Report report = shelf.TakeReport();
-    report.seen = seen_[Index(side)] = std::max(report.seen, seen_[Index(side)]);
-    pair.OnSpoolReport(side, report);
-    for (const spool::Report::Answer& reply : report.replies)
-      shelves_[Index(Other(side))]->Execute(spool::Reply{reply.bytes});
-    if (!report.call) return;
-    calls_get_through ? pair.OnSpoolCall(Other(side), {{}, *report.call}) : shelf.Execute(spool::Reply{});
-  }
-  void Write(Severity, std::string_view, std::string_view) override {}
-
-  std::array<sim::SpoolFolder, 2> folders_;
-  std::array<spool::View, 2> views_;  // These two outlast a shelf, as its node does.
-  std::array<spool::Consignment, 2> seen_;
-  std::array<std::optional<spool::Shelf>, 2> shelves_;
 };
 
 TEST_F(UnsavedSpool, IsAFlawAndForbidsStoppingItsMachineUntilBothDisksHaveIt) {

@@ -564,19 +564,6 @@ TEST_F(Pair, LastMachineMakesAColdStartWithTheShortestTenureThatIsLegal) {
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
-TEST_F(FollowerReturns, InAnOutageAndNeedsAllItsTimeAgainToGiveThePrimaryUp) {
-  a_->reaches_arbiter = b_->reaches_arbiter = false;
-  Run(16s);
-  ASSERT_TRUE(a_->membership.may_be_given_up());
-  b_->running = true;
-  Run(1s);
-  b_->running = false;
-  Run(12s);
-  EXPECT_FALSE(a_->membership.may_be_given_up());
-  Run(2s);
-  EXPECT_TRUE(a_->membership.may_be_given_up());
-}
-
 TEST_F(FollowerReturns, AndDeclinesNoAdmissionOfItsPredecessor) {
   a_->swaps_reach_arbiter = false;
   b_->running = true;

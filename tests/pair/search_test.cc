@@ -91,15 +91,6 @@ TEST_F(OneSegment, NobodyBeginsAClusterBesideALivingPrimaryButARecordingHoldsNob
   EXPECT_TRUE(Serves(b_));
 }
 
-// It receives the same as if its mate and the arbiter were dead: journal/bug-two-primaries.md
-// Fails with: both_spoke_
-TEST_F(OneSegment, KnownBugPrimaryThatSharesNoNetworkStopsBeforeItsMateBeginsALineage) {
-  CutOffLonePrimaryAndRestartItsMate();
-  carries_broadcasts_ = false;
-  Pass(20s);
-  EXPECT_FALSE(both_spoke_);
-}
-
 // The machine "spare" has replaced A's own, and is the primary of a protected pair.
 class ReplacedMachine : public OneSegment {
  protected:

@@ -129,8 +129,6 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 add_test(NAME sim.calls_no_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --mid-upgrade --seed 2707081292)
 add_test(NAME sim.known_bug_power_cut_in_a_storm COMMAND hitless-sim --class storms --settings varied --mid-upgrade --seed 2707097556
          --known-bug "ended by timeout, which nobody asked for")
-add_test(NAME sim.known_bug_lone_primary_withholds COMMAND hitless-sim --class bare --settings varied --mid-upgrade --seed 2704242039
-         --known-bug "the last machine does not serve")
 add_test(NAME sim.sees_a_fault_behind_a_half_open_association COMMAND hitless-sim --class churn --settings varied --mid-upgrade --seed 4924)
 
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)

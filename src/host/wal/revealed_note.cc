@@ -22,8 +22,6 @@ struct RevealedNote::Page {
   uint64_t layout;
   std::atomic<uint64_t> writes;
   std::array<std::array<uint8_t, 64>, 2> slots;
-  // 2.0.0 knows only the slots. What it leaves here is too early, which can only flag some messages in vain.
-  Instant in_touch_at;
 };
 
 namespace {
@@ -79,7 +77,7 @@ absl::StatusOr<pair::Revealed> RevealedNote::Open(const std::filesystem::path& r
   page_ = static_cast<Page*>(mapped);
   if (page_->layout != Page::kLayout) Write({});
   page_->layout = Page::kLayout;
-  pair::Revealed revealed{.in_touch_at = page_->in_touch_at};
+  pair::Revealed revealed;
   VisitSlot(revealed, Decoder(page_->slots[page_->writes % 2]));
   return revealed;
 }
@@ -88,7 +86,6 @@ void RevealedNote::Write(const pair::Revealed& revealed) {
   if (!page_) return;
   const uint64_t writes = page_->writes.load(std::memory_order_relaxed) + 1;
   VisitSlot(revealed, [&](const auto&... fields) { EncodeAt(page_->slots[writes % 2].data(), fields...); });
-  page_->in_touch_at = revealed.in_touch_at;
   page_->writes.store(writes, std::memory_order_release);
 }
 

@@ -1,0 +1,103 @@
+// Real nodes and real shelves: for which machine a spool waits.
+#include <gmock/gmock.h>
+
+#include "shelves_fixture.h"
+
+namespace hitless::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Both machines have one unread message. Then B loses power, and A goes on alone.
+class LonePrimarysLineage : public NodesWithShelves {
+ protected:
+  LonePrimarysLineage() {
+    pair.wal_always = true;
+    pair.Form();
+    RunFor(100ms);
+    const uint32_t tag = pair.Open(Side::kA).value();
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
+    RunFor(1s);
+    pair.PowerOff(Side::kB);
+    RunFor(2s);
+  }
+
+  void Boot(Side side) {
+    ResetShelf(side);
+    pair.Start(side);
+    RunFor(20s);
+  }
+  void EndItWhileASleeps() {
+    pair.paused = Side::kA;
+    pair.carries_heartbeats = [](pair::Network) { return false; };
+    Boot(Side::kB);
+    ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  }
+  std::vector<std::string> AwaitedBy(Side side) { return pair.node(side).status().spools_wait_for; }
+};
+
+TEST_F(LonePrimarysLineage, IsOfferedWithoutTheStaleMate) {
+  pair.PowerOff(Side::kA);
+  Boot(Side::kA);
+  EXPECT_THAT(AwaitedBy(Side::kA), IsEmpty());
+  EXPECT_TRUE(has_offered[Index(Side::kA)]);
+}
+
+TEST_F(LonePrimarysLineage, WaitsForTheMateIfTheArbiterWasWiped) {
+  pair.PowerOff(Side::kA);
+  pair.arbiter() = {.arbiter = 2};
+  Boot(Side::kA);
+  EXPECT_THAT(AwaitedBy(Side::kA), ElementsAre("b"));
+  EXPECT_FALSE(has_offered[Index(Side::kA)]);
+}
+
+TEST_F(LonePrimarysLineage, IsNotOfferedByTheMateWhileThatPrimaryMayServeIt) {
+  EndItWhileASleeps();
+  EXPECT_THAT(AwaitedBy(Side::kB), ElementsAre("a"));
+  EXPECT_FALSE(has_offered[Index(Side::kB)]);
+  EXPECT_TRUE(pair.Open(Side::kB)) << "new calls do not wait";
+  pair.paused.reset();
+  pair.carries_heartbeats = [](pair::Network) { return true; };
+  RunFor(5s);
+  EXPECT_THAT(AwaitedBy(Side::kB), IsEmpty());
+  EXPECT_TRUE(has_offered[Index(Side::kB)]);
+}
+
+TEST_F(LonePrimarysLineage, GivesItsMessageOnceThoughAnOlderArbiterConfirmsThatPrimary) {
+  const pair::Reading as_it_left_it = pair.arbiter();
+  EndItWhileASleeps();
+  pair.PowerOff(Side::kB);
+  pair.arbiter() = as_it_left_it;
+  pair.paused.reset();
+  RunFor(2s);
+  pair.Bid(Side::kA, {1}, 65536);
+  RunFor(1s);
+  EXPECT_EQ(pair.messages_delivered, 1U);
+  EXPECT_FALSE(has_offered[Index(Side::kB)]);
+}
+
+TEST_F(LonePrimarysLineage, IsOfferedByTheMateOnceThatPrimaryIsGivenUp) {
+  EndItWhileASleeps();
+  EXPECT_NE(pair.GiveUp(Side::kB, "b"), std::nullopt);
+  ASSERT_EQ(pair.GiveUp(Side::kB, "a"), std::nullopt);
+  RunFor(1s);
+  EXPECT_THAT(AwaitedBy(Side::kB), IsEmpty());
+  EXPECT_TRUE(has_offered[Index(Side::kB)]);
+}
+
+TEST_F(LonePrimarysLineage, LeavesTheRollOnceNothingOfItIsLeftToRead) {
+  pair.Bid(Side::kA, {1}, 65536);
+  RunFor(100ms);
+  pair.FromApplication(Side::kA, mailbox::frame::Commit{.first = {1}, .through = {2}});
+  RunFor(100ms);
+  pair.PowerOff(Side::kA);
+  Boot(Side::kA);
+  const pair::Record record = pair.arbiter().record.value();
+  ASSERT_EQ(record.roll.known.entries().size(), 1U);
+  EXPECT_EQ(record.roll.known.entries().front().lineage, record.lineage);
+  EXPECT_FALSE(has_offered[Index(Side::kA)]);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "../sim/world/spool_folder.h"
+#include "small_pair.h"
+#include "spool/shelf.h"
+
+namespace hitless::node {
+
+class NodesWithShelves : public ::testing::Test, private EventLog {
+ protected:
+  NodesWithShelves() {
+    pair.on_spool_order = [this](Side side, spool::Order order) {
+      if (const auto* const view = std::get_if<spool::View>(&order)) views_[Index(side)] = *view;
+      shelves_[Index(side)]->Execute(std::move(order));
+    };
+    for (const Side side : kSides) shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
+  }
+
+  void RunFor(Duration duration) {
+    for (Duration passed{}; passed < duration; passed += 10ms) {
+      for (const Side side : kSides) RunShelf(side);
+      pair.RunFor(10ms);
+    }
+  }
+
+  // For a node that is about to start.
+  void ResetShelf(Side side) {
+    shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
+    seen_[Index(side)] = {};
+  }
+
+  void RestartShelf(Side side) {
+    spool::Shelf& shelf = shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
+    shelf.Execute(spool::Inspect{});
+    shelf.Execute(views_[Index(side)]);
+  }
+
+  Side primary() const { return pair.node(Side::kA).role() == Role::kPrimary ? Side::kA : Side::kB; }
+  sim::SpoolFolder& folder(Side side) { return folders_[Index(side)]; }
+
+  fuzz::SmallPair pair;
+  bool calls_get_through = true;
+  std::array<bool, 2> has_offered{};  // a spool to any application
+
+ private:
+  void RunShelf(Side side) {
+    if (pair.paused == side || !pair.is_running(side)) return;
+    spool::Shelf& shelf = *shelves_[Index(side)];
+    shelf.Step();
+    spool::Report report = shelf.TakeReport();
+    report.seen = seen_[Index(side)] = std::max(report.seen, seen_[Index(side)]);
+    has_offered[Index(side)] |= !report.decisions.offers.empty();
+    pair.OnSpoolReport(side, report);
+    for (const spool::Report::Answer& reply : report.replies)
+      shelves_[Index(Other(side))]->Execute(spool::Reply{reply.bytes});
+    if (!report.call) return;
+    calls_get_through ? pair.OnSpoolCall(Other(side), {{}, *report.call}) : shelf.Execute(spool::Reply{});
+  }
+  void Write(Severity, std::string_view, std::string_view) override {}
+
+  std::array<sim::SpoolFolder, 2> folders_;
+  std::array<spool::View, 2> views_;  // These two outlast a shelf, as its node does.
+  std::array<spool::Consignment, 2> seen_;
+  std::array<std::optional<spool::Shelf>, 2> shelves_;
+};
+
+}  // namespace hitless::node

@@ -36,3 +36,28 @@ The price is paid by a program with an unknown protocol and no contract. All of 
 - A restart first ignored reads older than `--drain-for`. With a short one it then handed over amid a request, without giving it `--finish-within`.
 - When a program's sockets went with a killed process, and a helper of it lived for another millisecond, all open requests were taken as exposed, and were set aside. What is left of the program is now watched for 250 ms.
 - A message that only keeps a link up was finished by a rest under every contract. A program that never rests then had its ASP Up set aside, and held its restart up. Under `answer` and `call` it needs no receipt, since the replay has what counts.
+- When the table was full, every open read left it, since the deletions that would have made room were in the refused commit.
+- When one worker of Kamailio was killed, 83 requests were set aside and not given again. Its first process had signalled the dead worker too, and a signal to a process that is not the program's was an effect.
+
+## What was run
+
+All ran on four or eight cores of a busy machine.
+
+| run | result |
+| --- | --- |
+| The shapes: 11 programs and 7 ends, with no contract, as Diameter, and with each of the three contracts | All 385 cells pass. In the 133 with a contract that the shape keeps, the list is exact. |
+| osmo-stp with Debian's file and `rest`, at 30,000/s: 200 restarts, 200 kills, 5 power cuts | Nothing was lost, repeated, reordered or set aside. During the kills, which shared the machine with other tests, a backlog grew to 16 s. |
+| freeDiameterd with `answer`, at 3,000/s: 20 kills, 20 restarts, 4 power cuts | Each request was answered, and none was repeated or set aside. |
+| Kamailio with `answer`, holding about 100 requests, through five kinds of end | Each was answered once, and none was set aside. |
+| 20,160 crashes of `test_ledger.py`'s `stdout-crash`, eight runs side by side on four cores | No line came twice among 1,176,742. The one that once did was never traced, and we close it on this evidence. An earlier 5,500 crashes went unjudged, since a build replaced the library under them. |
+| A sidecar of 2.0.1 followed by this one, with open forwards and held requests | Nothing was lost. A planned restart repeated no forward. |
+
+osmo-stp at 30,000/s, with 2.0.1's sidecar and with this one in turn:
+
+| | 2.0.1 | receipts |
+| --- | --- | --- |
+| the sidecar's CPU for each message, µs | 15.3, 17.4, 16.2 | 16.1, 18.1, 9.5 |
+| p99, ms | 27, 5, 8 | 18, 47, 329 |
+| the median succession in 25 kills, ms | 143, 133, 144 | 134, 143, 147 |
+
+The third run with receipts had a backlog throughout, and so larger batches. We did not trace that.

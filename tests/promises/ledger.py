@@ -132,6 +132,7 @@ class Ledger:
         (_, self.out_on_wire), (self.in_sacked, self.out_sacked) = wire(f"{folder}/wire.rec")
         self.sent_in, self.got_out, self.down_at_peer = {}, collections.defaultdict(list), set()
         self.reads, self.sends, self.notices = collections.defaultdict(list), {}, collections.defaultdict(list)
+        self.open_dials = {}
         self.tenures, self.checkpoints = {}, []  # A checkpoint is the record that shows it, and who was shown.
         for name in sorted(os.listdir(folder)):
             if name.endswith(".rec") and name.startswith("peer"):
@@ -148,8 +149,12 @@ class Ledger:
                 self.sent_in[r.id] = r
             elif r.type == RECEIVE:
                 self.got_out[r.id].append(r)
+            elif r.type == DIAL:
+                self.open_dials[r.conn] = r
             elif r.type == DOWN:
                 self.down_at_peer.add(r.conn)
+            if r.type in (UP, DOWN):
+                self.open_dials.pop(r.conn, None)
 
     def enter_application(self, process, records):
         tenure, uncommitted, unreleased = None, [], []
@@ -199,6 +204,8 @@ class Ledger:
             self.judge_old_checkpoints()
         self.judge_inbound()
         self.judge_outbound()
+        for dial in self.open_dials.values():
+            self.find("open_dial", dial)
 
     def judge_lost_checkpoints(self):
         """Each accepted checkpoint must reach somebody, live or in a spool, unless its process has kept it."""

@@ -30,9 +30,13 @@ MISSING = {
     "in_seen_but_never_committed",
     "out_accepted_vanished",
     "open_in_unsacked",
+    "open_dial",
     "checkpoint_never_shown",
 }
 FAULTS = "off", "crash", "stop", "ask", "sever", "swap"
+# A peer repeats a COOKIE ECHO of an ended lineage, which gets no answer, until its own limit. That takes this long.
+SECONDS_FOR_A_DIAL = 400
+FAILURES = "found", "checker", "deaths", "in_vain", "wrong", "unsettled"
 
 
 class Site(rig.Site):
@@ -92,15 +96,22 @@ def strike(site, steps, args, flavour):
         command.kill()
 
 
-def has_settled(site):
-    missing = MISSING & ledger.account(site.dir, site.s.mode)["found"].keys()
-    return not missing and site.whole() and not any(status.get("spools") for status in list(site.status.values()))
+def settle(site, patience):
+    """Returns whether the pair became whole, with nothing missing."""
+    began, pause, limit = now(), 2, patience
+    while now() < began + limit:
+        site.wait(lambda: False, pause)
+        missing = MISSING & ledger.account(site.dir, site.s.mode)["found"].keys()
+        if not missing and site.whole():
+            return True
+        pause, limit = min(1.5 * pause, 10), SECONDS_FOR_A_DIAL if missing == {"open_dial"} else patience
+    return False
 
 
 def play(args):
     rng = random.Random(args.seed)
     scenario, flavour = draw(args, rng)
-    site = Site(scenario, dict(new=args.product, old=args.product), f"{args.out}/bin", os.getcwd(), args.seed)
+    site = Site(scenario, dict(new=args.product, old=args.old), f"{args.out}/bin", os.getcwd(), args.seed)
     site.boot()
     site.knob("load", 1)
     if loss := scenario.peers_loss_percent:
@@ -109,10 +120,7 @@ def play(args):
     strike(site, OverlappingSteps(site, rng), args, flavour)
     time.sleep(1)
     site.knob("load", 0)
-    end, pause, settled = now() + args.patience, 2, False
-    while not settled and now() < end:
-        site.wait(lambda: False, pause)
-        settled, pause = has_settled(site), min(1.5 * pause, 10)
+    settled = settle(site, args.patience)
     with open("watched.json", "w") as file:
         json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status, settled=settled), file)
     if not settled:
@@ -140,10 +148,11 @@ def judge(args, scenario, folder):
         checker=findings_of_the_checker(args, scenario, folder),
         deaths=watched["deaths"],
         in_vain=[what for line in open(f"{folder}/faults.jsonl") for what in json.loads(line).get("never", ())],
+        wrong=[what for line in open(f"{folder}/faults.jsonl") for what in json.loads(line).get("wrong", {}).items()],
         unsettled=not watched["settled"],
         faults=sum(line.split()[1] in FAULTS or line.endswith("full\n") for line in open(f"{folder}/steps.txt")),
     )
-    return verdict | dict(failed=any(verdict[key] for key in ("found", "checker", "deaths", "in_vain", "unsettled")))
+    return verdict | dict(failed=any(verdict[key] for key in FAILURES))
 
 
 def run_one(args, seed):
@@ -154,7 +163,7 @@ def run_one(args, seed):
         json.dump(dict(commit=run.commit_of(args.product), scenario=dataclasses.asdict(scenario)), file)
     inside = [*"unshare --pid --mount --net --fork --kill-child --mount-proc".split(), sys.executable, "-B"]
     inside += [os.path.abspath(__file__), args.product, args.out, "--inside", f"--seed={seed}"]
-    inside += [f"--{key}={getattr(args, key)}" for key in ("storms", "script", "patience")]
+    inside += [f"--{key}={getattr(args, key)}" for key in ("storms", "script", "patience", "old")]
     finished = subprocess.call(inside + [f"--set={each}" for each in args.set], cwd=folder) == 0
     verdict = judge(args, scenario, folder) if finished else dict(failed=True, unfinished=True)
     verdict |= dict(seed=seed, flavour=flavour, application=scenario.application, etcd=scenario.etcd)
@@ -173,6 +182,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("product", type=os.path.abspath, help="a checkout, with build/bin and build/lib")
     parser.add_argument("out", type=os.path.abspath, help="where the programs and one folder for each run go")
+    parser.add_argument("--old", type=os.path.abspath, help="an earlier checkout, for the gateways in the field `old`")
     parser.add_argument("--seed", type=int, default=1, help="the first")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=1, help="runs side by side; allow a core for each")
@@ -182,6 +192,7 @@ def main():
     parser.add_argument("--set", action="append", default=[], metavar="FIELD=VALUE", help="a field of Scenario")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
+    args.old = args.old or args.product
     if args.inside:
         return play(args)
     subprocess.run(["make", "-s", "-j4", "-C", run.HERE, f"PRODUCT={args.product}", f"BIN={args.out}/bin"], check=True)

@@ -377,3 +377,47 @@ def test_the_ledger_finds_the_error_too(name, finding):
     history(sound, planted=False)
     history(spoilt, planted=True)
     assert (sound.findings_of_the_ledger(), spoilt.findings_of_the_ledger()) == (set(), {finding})
+
+
+@pytest.mark.parametrize(
+    "error, is_found",
+    [(None, False), ("no loss", True), ("one process", True), ("one generation", True), ("twice at the loss", True)],
+)
+def test_a_down_comes_to_two_instances_only_if_one_has_it_from_its_own_loss(error, is_found):
+    run = Run()
+    run.mode = "worker" if error == "one generation" else "twin"
+    logs = "app1", "app1" if error == "one process" else "app2"
+    for number, log in enumerate(logs):
+        run.resume(log, id=number, aux=number, stream=number)
+        if error != "no loss":
+            run.add(log, LOST)
+        run.add(log, DOWN, aux=6)
+        if error == "no loss":
+            run.add(log, COMMIT, aux=1)
+    if error == "twice at the loss":
+        run.add("app2", DOWN, aux=6)
+    assert ("down_reported_twice" in run.findings()) == is_found
+
+
+@pytest.mark.parametrize("live, spooled", [(1, 2), (2, 1)])
+def test_a_workers_spool_follows_its_lost_lineage_though_the_generation_is_lower(live, spooled):
+    run = Run()
+    run.mode = "worker"
+    for number in 1, 2:
+        run.message("peer", SEND, number)
+    run.resume("worker1", hash=3, flags=FRESH)
+    run.message("worker1", RECEIVE, live)
+    run.add("worker1", COMMIT, aux=1)
+    run.add("worker1", LOST)
+    run.resume("worker1", hash=2, flags=FRESH)
+    run.message("worker1", RECEIVE, spooled, flags=FROM_SPOOL | MAYBE_SEEN)
+    assert ("in_reordered" in run.findings()) == (spooled < live)
+
+
+@pytest.mark.parametrize("end, is_open", [(UP, False), (DOWN, False), (None, True)])
+def test_the_ledger_misses_the_end_of_a_dial(end, is_open):
+    run = Run()
+    run.add("peer", DIAL)
+    if end:
+        run.add("peer", end)
+    assert run.findings_of_the_ledger() == ({"open_dial"} if is_open else set())

@@ -251,11 +251,12 @@ def table_order_differs(run, planted):
 @HISTORIES.append
 def successor_set_aside_answered(run, planted):
     run.start_program("app1", CRASHED)
-    run.deliver("app1", 1)
-    run.message("app1", SEND, 9, name=1)
-    run.message("peer", RECEIVE, 9)
+    for number in 1, 2:
+        run.deliver("app1", number)
+        run.message("app1", SEND, 8 + number, name=number)
+        run.message("peer", RECEIVE, 8 + number)
     run.start_program("app2", STOPPED)
-    run.aside = [1] if planted else []
+    run.aside = [1, 2] if planted else [2]
 
 
 @HISTORIES.append

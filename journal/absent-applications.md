@@ -11,7 +11,7 @@ One of a gNB's two AMFs was killed behind the pair. The pair kept acknowledging,
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
-| What does an association carry? | Its first payload protocol that is not zero, kept in the TCB. Every copy derives it from the facts, and a snapshot appends it. Without one, the server's port. | The port alone misses an AMF elsewhere, and hits another protocol on 38412. The messages alone miss programs that leave the identifier zero. Either port would hit clients whose random port is 38412. Memory of the primary's alone would forget an idle association at a takeover. |
+| What does an association carry? | NGAP or S1AP if every payload protocol so far, but zero, says so. The TCB keeps that. Every copy derives it from the facts, and a snapshot appends it. Without one, the server's port. | The first message alone closed an association of our own rig, which varies the identifier. The port alone misses an AMF elsewhere, and hits another protocol on 38412. The messages alone miss programs that leave the identifier zero. Either port would hit clients whose random port is 38412. Memory of the primary's alone would forget an idle association at a takeover. |
 | Which handshakes are refused? | Those to a well-known port, or to one where an association has been closed in this absence. Any other is closed at its first message. | To refuse all would change the application's other protocols. |
 | Who is present? | Any instance that either gateway hears. | The owner alone: a twin's takeover, or a primary that has lost the way, would then count. |
 | Where does the clock run? | On both machines. | On the primary: after a takeover it would stand at zero, stopped, and accept peers again. |

@@ -12,3 +12,6 @@
 | Rigs that named no pair | | They name it. | Nothing that they check has changed. |
 | `BesideAStuckPeer.KnownBugDeadlyMessageIsSetAsideThoughNoWorkerLivesForOverThreeSeconds`, now `OutsideKillsMakeAMessageOnlySuspectAndLoseNone` | It had to fail: with workers that are killed every 3 s, only the deadly message is set aside. | In the same history the deadly one is set aside in the end, and the innocent one is still there exactly once. | No design can always tell the two: see [limits.md](limits.md#a-message-is-blamed-for-outside-kills). |
 | `test_commits.py`, `test_requests.py`, `AsideTest.AnImportWithABadLine*` | The reason is `deadly`. | It is `suspect`. | Only the word has changed. A new test imports the old one. |
+| `DeposedWithASend.GetsItBack*` (two), `LastCommits.WorkerBetweenGenerations*`, `LastCommits.SendOfAnEarlierGeneration*`, `Relays.ConfirmationOfOneWorkersSend*` | A send on an association that is not the instance's own comes back at `Lost`, without a flag. | It comes back, flagged. | The association's owner may have had its notice. All else is unchanged. |
+| `SpoolReleases.LaterOneFailsAtADepositionThoughAnEarlierOneHolds` | The twin's spool also has a send that the living former owner has had back. | It has the same messages, without that send. | The repeat was the bug. `WorkersNotices.SpoolHasWhatADeadWorkerHadNotReceived` shows that none is lost. |
+| `tests/promises`, `Protocol()` | Its messages bore the payload protocols 3 to 62. | 118 and 160 take the places of 18 and 60. | Those two declare S1AP and NGAP, which the pair now shuts down while no application runs. There are as many values, and the hash covers them as before. |

@@ -65,7 +65,7 @@ bool EarlierSends::OnSettled(Instant now, const Link& link, const frame::Settled
 
 void EarlierSends::ReturnAll() {
   for (auto& [key, kept] : std::exchange(sends_, {})) {
-    if (!kept.told) inbox_.PushOwn({std::move(kept.notice)});
+    if (!kept.told) inbox_.PushOwn({std::move(kept.notice), /*maybe_seen=*/true});
   }
   relayed_.ReturnAll();
   awaited_ = {};

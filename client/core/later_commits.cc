@@ -33,8 +33,7 @@ LaterCommits::LaterCommits(const mailbox::frame::SpoolOpened& opened, CommitRepo
   }
   for (const CommitReport& report : reports) {
     const Tenure& tenure = report.tenure;
-    if (tenure.workers > 0 || tenure.instance == reader)
-      returned_.insert(report.returned.begin(), report.returned.end());
+    returned_.insert(report.returned.begin(), report.returned.end());
     // A sole owner's state is the whole application's, so a later owner's replaces it.
     const bool stands = tenure.workers > 0 ? report.is_kept : &report == latest;
     if (stands && IsCurrent(report, opened)) TakeState(report, opened.summary, tenure.instance == reader);

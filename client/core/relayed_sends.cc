@@ -136,7 +136,8 @@ void RelayedSends::ReturnAll() {
     for (Kept& send : queue.sends) {
       if (send.told) continue;
       const RequestNumber number = sctp::RelayedNumber(send.seat, send.number);
-      inbox_.PushOwn({ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown)});
+      inbox_.PushOwn(
+          {ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown), /*maybe_seen=*/true});
     }
   }
   queues_.clear();

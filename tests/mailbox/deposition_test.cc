@@ -157,7 +157,7 @@ class DeposedWithASend : public Site {
 
 TEST_F(DeposedWithASend, GetsItBackIfTheLineageEnds) {
   Depose();
-  EXPECT_THAT(AtTheLoss(), ElementsAre("unknown letter"));
+  EXPECT_THAT(AtTheLoss(), ElementsAre("unknown letter (seen?)"));
 }
 
 TEST_F(DeposedWithASend, ForgetsItOnceThePeerHasIt) {
@@ -170,7 +170,7 @@ TEST_F(DeposedWithASend, GetsItBackIfTheDepositionTookItsNoticeAway) {
   a().End(id);
   Run();
   Depose();
-  EXPECT_THAT(AtTheLoss(), ElementsAre("unknown letter"));
+  EXPECT_THAT(AtTheLoss(), ElementsAre("unknown letter (seen?)"));
 }
 
 TEST_F(DeposedWithASend, ForgetsItOnceItsNoticeIsCommitted) {

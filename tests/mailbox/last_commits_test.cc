@@ -136,7 +136,8 @@ TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
   Run(2ms);
   ColdStart();
   Run(1s);
-  EXPECT_THAT(worker.Drain(), ElementsAre("deposed", "never sent dropped", "lost", "unknown accepted", "resumed ''"));
+  EXPECT_THAT(worker.Drain(),
+              ElementsAre("deposed", "never sent dropped", "lost", "unknown accepted (seen?)", "resumed ''"));
 }
 
 TEST_F(LastCommits, SendOfAnEarlierGenerationComesBackAtTheLoss) {
@@ -150,7 +151,7 @@ TEST_F(LastCommits, SendOfAnEarlierGenerationComesBackAtTheLoss) {
   worker.Drain();
   ColdStart();
   Run(1s);
-  EXPECT_THAT(worker.Drain(), ::testing::Contains("unknown accepted"));
+  EXPECT_THAT(worker.Drain(), ::testing::Contains("unknown accepted (seen?)"));
 }
 
 // No machine has kept the lineage. A pause that is long enough for a twin to take over flags the message.

@@ -40,6 +40,46 @@ TEST_P(UnheardAcceptance, IsToldWithTheDeposition) {
 
 INSTANTIATE_TEST_SUITE_P(OwnerAndWorker, UnheardAcceptance, ::testing::Bool());
 
+// One worker takes 5 ms for each of 400 messages. The primary fails, a third worker may come, and the lineage ends so
+// many milliseconds later.
+class BusyWorkerAndATakeover : public Relays, public ::testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  void Work(Duration duration) {
+    for (const Instant end = now + duration; now < end; Run(std::min<Duration>(5ms, end - now))) {
+      for (Keeper* const worker : {&first, &second}) {
+        const Lines lines = worker->application->Receive(1);
+        losses[worker] += std::ranges::count(lines, "lost");
+        if (lines.empty()) continue;
+        std::ignore = worker->application->Send(worker == &first ? firsts : seconds, "plain");
+        std::ignore = worker->Commit({});
+      }
+    }
+  }
+
+  std::map<const Keeper*, ptrdiff_t> losses;
+};
+
+TEST_P(BusyWorkerAndATakeover, EveryWorkerGetsItsLostOnce) {
+  const auto [milliseconds, has_newcomer] = GetParam();
+  for (int count = 0; count < 400; ++count) a().replica->Arrive(seconds, "work");
+  Work(20ms);
+  TakeOver();
+  if (has_newcomer) Start({.worker = true});
+  Work(milliseconds * 1ms);
+  EXPECT_EQ(losses[&first] + losses[&second], 0) << "a takeover ends no lineage";
+  machines[1].silent = true;
+  Reboot(0);
+  a().former = kFirst;
+  a().Serve(now, kSecond, kSecond.first_epoch);
+  Work(6s);
+  EXPECT_EQ(losses[&first], 1);
+  EXPECT_EQ(losses[&second], 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BusyWorkerAndATakeover,
+                         ::testing::Combine(::testing::Values(0, 1, 2, 3, 4, 5, 6, 8, 12, 30, 110, 260, 1010, 1300),
+                                            ::testing::Bool()));
+
 class WorkersNotices : public Relays {
  protected:
   // What the workers get of that send until they have read the spool, live or not.
@@ -82,6 +122,36 @@ TEST_F(WorkersNotices, SpoolHasWhatADeadWorkerHadNotReceived) {
   Run(100ms);
   Kill(*second.application);
   EXPECT_EQ(CountNoticesOf("unconfirmed"), 1);
+}
+
+class RelayedSendWhoseNoticeIsCommitted : public WorkersNotices {
+ protected:
+  // The lineage ends before its sender has heard of that.
+  Lines SendersEvents() {
+    EXPECT_EQ(first.Relay(seconds, "relayed"), Status::kOk);
+    Settle();
+    first.application->silent = true;
+    a().End(seconds);
+    Run();
+    EXPECT_THAT(second.Receive(), Contains(HasSubstr("relayed")));
+    EXPECT_TRUE(second.Commit({}));
+    Run();
+    LoseTheLineage();
+    first.application->silent = false;
+    Run(1s);
+    return first.application->Drain();
+  }
+};
+
+TEST_F(RelayedSendWhoseNoticeIsCommitted, NeverComesBackToItsSenderUnflagged) {
+  const Lines events = SendersEvents();
+  EXPECT_THAT(events, Contains("lost"));
+  EXPECT_THAT(events, Not(Contains("unknown relayed")));
+}
+
+// Fails with: it has come back twice
+TEST_F(RelayedSendWhoseNoticeIsCommitted, KnownBugDoesNotComeBackToItsSenderToo) {
+  EXPECT_THAT(SendersEvents(), Not(Contains(HasSubstr("relayed")))) << "it has come back twice";
 }
 
 TEST_F(WorkersNotices, RelayedSendThatHasFailedAtItsSenderDoesNotComeBackAgainAtTheLoss) {

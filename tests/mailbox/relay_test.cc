@@ -42,7 +42,7 @@ TEST_F(Relays, ConfirmationOfOneWorkersSendFreesNoneOfAnothers) {
   Run(600ms);
   EXPECT_THAT(second.application->Drain(), Contains("unknown own"));
   const Lines notices = first.application->Drain();
-  EXPECT_THAT(notices, Contains("unknown relayed"));
+  EXPECT_THAT(notices, Contains("unknown relayed (seen?)"));
   EXPECT_THAT(notices, Not(Contains("unknown confirmed")));
 }
 

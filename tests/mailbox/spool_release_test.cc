@@ -140,7 +140,7 @@ TEST_F(SpoolReleases, LaterOneFailsAtADepositionThoughAnEarlierOneHolds) {
   Run(600ms);
   EXPECT_EQ(paused->core.SpoolRelease(), Status::kNoSpool);
   application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three", "unknown accepted"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three"));  // The paused one has had its send back.
 }
 
 TEST_F(SpoolReleases, FailsAtOnceBesideAMateThatCouldNotReadItsFacts) {

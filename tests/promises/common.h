@@ -144,7 +144,11 @@ inline uint32_t Hash(const void* data, size_t size, uint32_t seed) {
 inline uint16_t TagOfLineage(uint64_t lineage) { return Hash(&lineage, 8, 0) | 1; }
 
 // A message is its id, the time when it was due, and noise. Its hash covers the payload protocol identifier too.
-inline uint32_t Protocol(uint64_t id) { return 3 + id % 60; }
+// Those of S1AP and NGAP are left out, since the pair shuts such associations down while no application runs.
+inline uint32_t Protocol(uint64_t id) {
+  const uint32_t protocol = 3 + id % 60;
+  return protocol == 18 || protocol == 60 ? protocol + 100 : protocol;
+}
 inline std::string MakeMessage(uint64_t id, uint64_t due, size_t size) {
   std::string m(size + 8, 0);
   for (uint64_t i = 0, x = id; i < size; i += 8) {

@@ -104,6 +104,17 @@ TEST_P(AbsentApplication, OfAnotherProtocolWaitsEvenOnThePortOfNgap) {
   EXPECT_FALSE(IsShutDown());
 }
 
+TEST_P(AbsentApplication, ThatHasCarriedAnotherProtocolTooWaits) {
+  Connect();
+  Carry(kNgap);
+  peer.Send(peer.Data(2, "second", {.payload_protocol = kM3ua, .unordered = true}));
+  peer.Send(peer.Data(3, "third", {.payload_protocol = kNgap, .unordered = true}));
+  MaybeHandOver();
+  Vanish(Absence::kThoseWithoutWatchdog);
+  gateway.Advance(2s);
+  EXPECT_FALSE(IsShutDown());
+}
+
 TEST_P(AbsentApplication, ThatNamesNoProtocolIsKnownByItsPort) {
   ListenOn(kNgapPort);
   Connect();

@@ -150,7 +150,7 @@ struct Control {
 
   // For every fact.
   State state = State::kCookieWait;
-  Protocol protocol = Protocol::kUnknown;  // of the first message, either way, that named one; appended like the next
+  Protocol protocol = Protocol::kUnknown;  // as its messages, either way, have named it; appended like the next
   uint16_t lowered_mtu = 0;    // what probes have found, if that is less than the group's. The Image appends it.
   wire::Tsn newest_refused{};  // see ChunkRefused; appended too
   AssociationId id;

@@ -13,10 +13,9 @@ bool Receive(Tcb& tcb, Tsn tsn) {
   return true;
 }
 
+// It writes only a change, since another thread reads that line of the cache for every message.
 void NoteProtocol(Tcb& tcb, const Message& message) {
-  const Protocol named =
-      tcb.protocol == Protocol::kUnknown ? ProtocolOfPayload(message.payload_protocol) : tcb.protocol;
-  if (named != tcb.protocol) tcb.protocol = named;  // Another thread reads that line of the cache for every message.
+  if (const Protocol named = ProtocolOfPayload(message.payload_protocol); named > tcb.protocol) tcb.protocol = named;
 }
 
 void AddUnread(Tcb& tcb, PeerUsage& peer, size_t bytes) {

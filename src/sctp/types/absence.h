@@ -12,7 +12,7 @@ namespace hitless::sctp {
 enum class Protocol : uint8_t {
   kUnknown,  // No message has named one yet.
   kWithoutWatchdog,
-  kOther,
+  kOther,  // It overrides the others: an association that has carried anything else is left alone.
 };
 
 // By IANA's payload protocol identifiers, which some programs send in the wrong byte order.

@@ -18,7 +18,7 @@ def _converse(near: Any, attach: Any, dialler: Any, protocol: int) -> tuple[Any,
     return application, association
 
 
-@pytest.mark.parametrize("protocol, setting, seconds", [(_NGAP, "", 4)])
+@pytest.mark.parametrize("protocol, setting, seconds", [(_NGAP, "", 4), (3, "absent_after_ms = 2000,", 2)])
 def test_its_peer_is_told_and_its_messages_wait(
     near: Any, attach: Any, dialler: Any, protocol: int, setting: str, seconds: int
 ) -> None:

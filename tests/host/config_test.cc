@@ -78,6 +78,13 @@ TEST_F(ConfigTest, WhatLoadsAndCouldNotWorkMeetsAnObjection) {
   EXPECT_THAT(objections("", "key_file = 'echo.key'"), HasSubstr("`pair site-2`"));
 }
 
+TEST_F(ConfigTest, ApplicationMayBeAbsentForEverOrForAtLeastTwoSeconds) {
+  EXPECT_THAT(ProblemWith("absent_after_ms = 1999"), testing::HasSubstr("give 2000 or more, or 0 for never"));
+  const Config never = LoadPairWith("absent_after_ms = 0").value();
+  EXPECT_EQ(never.node.sctp.absent_after.at("echo"), 0s);
+  EXPECT_NE(DigestsForMate(never).others, DigestsForMate(Load(kPair).value()).others);
+}
+
 TEST_F(ConfigTest, SidesFollowTheOrderOfNames) {
   const Config config = LoadPairWith("").value();
   EXPECT_EQ(config.node.pair.side, Side::kB);

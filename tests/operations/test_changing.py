@@ -48,7 +48,7 @@ def test_stopping_both_gateways_at_once_leaves_the_state_in_a_wal(site):
 def test_reload_adds_a_listener_and_an_application_and_keeps_live_associations(site):
     site.start_peer([2905, 3868])
     before = site.await_associations(1)
-    (site.folder / "billing.key").write_text("a key of sixteen bytes or more")
+    (site.folder / "billing.key").write_text("pair site\na key of sixteen bytes or more")
     addition = f"""
         [[application]]
         name = "billing"

@@ -359,6 +359,12 @@ void ReadApplications(Section& file, Config& config) {
     if (Duration deadline{}; section.Read("stuck_after_ms", deadline, 200ms, 24h)) {
       config.node.sctp.stuck_after[application.name] = deadline;
     }
+    if (Duration limit{}; section.Read("absent_after_ms", limit, 0ms, 24h)) {
+      // A library that has been refused, as at a change of key, is away for a second.
+      if (limit != 0s && limit < 2s)
+        section.Reject("absent_after_ms", "is too short; give 2000 or more, or 0 for never");
+      config.node.sctp.absent_after[application.name] = limit;
+    }
     if (uint32_t limit = 0; section.Read("max_deliveries", limit, 2, 1000)) {
       config.node.sctp.max_deliveries[application.name] = limit;
     }

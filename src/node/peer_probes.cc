@@ -18,6 +18,8 @@ constexpr Duration kLeastPause = 44ms;     // between the rounds of one peer, bu
 constexpr size_t kAssociationsPerStep = 64;
 constexpr size_t kAssociationsPerStepAtFirst = 1024;
 constexpr size_t kRoundsPerStep = 32;
+constexpr size_t kPeersPerTrial = 16 * kRoundsPerStep;  // So many all have their turn within one: see pair::HoldDown.
+constexpr Duration kMissedPeersGoFirstFor = 1s;
 constexpr size_t kMostWays = 16;  // of a peer, with those that are only remembered
 constexpr size_t kMostUntold = 4096;
 constexpr size_t kWitnessesKept = 8;
@@ -55,6 +57,7 @@ void PeerProbes::Step(const sctp::Store& store, State state) {
     table_.OnPaired();
   }
   is_hurried_ |= state != former;
+  if (!can_send()) silenced_at_ = watch.awake();
   if (state != State::kProbing) excused_until_ = watch.now();
   const pair::NodeStatus& mate = context_.mate.node_status();
   const bool has_mates = context_.steering.Holds(Other(self()));
@@ -248,6 +251,11 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
   const Duration since = context_.watch.AwakeSince(peer.probed_at), period = 1s * table_.slowdown();
   const auto period_of = [&](AwakeTime time) { return (time.time_since_epoch() + key * 1us) / period; };
   if (since < kLeastPause) return false;
+  // A standby that misses some peers has its address only for a short trial, and must not spend that on the others.
+  const bool is_on_trial = table_.peers.size() > kPeersPerTrial &&
+                           table_.found().machines[Index(self())].misses_peers &&
+                           context_.watch.AwakeSince(silenced_at_) < kMissedPeersGoFirstFor;
+  if (is_on_trial && context_.watch.AwakeSince(peer.blamed_at) > kMissedPeersGoFirstFor) return false;
   if (period_of(context_.watch.awake()) != period_of(peer.probed_at)) return true;
   if (peer.pause && since + kBetweenSteps / 2 >= *peer.pause) return true;
   if (context_.steering.loan().draws() && peer.Shuns(self()) &&

@@ -72,6 +72,7 @@ class PeerProbes {
   Instant excused_until_ = kLongAgo;
   Instant unpassed_until_ = kLongAgo;  // The machines do not reach each other while one has both addresses.
   AwakeTime stepped_at_ = kLongAgoAwake;
+  AwakeTime silenced_at_ = kLongAgoAwake;  // when it could last not send
   AwakeTime lacked_an_address_at_ = kLongAgoAwake;
   AwakeTime mate_had_ours_at_ = kLongAgoAwake;
   AwakeTime windows_noted_at_ = kLongAgoAwake;

@@ -198,6 +198,7 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     const bool is_doubted = is_blamed || (row.Doubts(side, now) && stands);
     const bool takes_only_small = is_doubted && latest == Outcome::kOnlySmall;
     machine.misses_peers |= is_blamed;
+    machine.missed += is_blamed ? 1 : 0;
     machine.fails_by_size |= is_blamed && takes_only_small;
     machine.is_answered |= is_required && latest == Outcome::kAnswered && !peer.Shuns(side);
     machine.may_be_walled_off = machine.may_be_walled_off.value_or(true) && !MayBlame(peer, side);

@@ -11,7 +11,7 @@ namespace {
 // more.
 constexpr Duration kLeastWait = 3500ms;
 constexpr int kWaitPerTrial = 5;
-// A trial, from when the address has arrived.
+// A trial, from when the address has arrived, or the last of the missed peers has answered.
 constexpr Duration kToReachEveryPeer = 400ms;
 // So many probes lost close together in a trial show that the port is as bad as it was.
 constexpr uint32_t kLossesToEndTrial = 3;
@@ -32,6 +32,7 @@ void HoldDown::Step(bool is_on_segment, const PeerReach& standby, bool needs_mat
   if (is_on_segment) on_segment_at_ = watch_.awake();
   if (standby.reach != Reach::kAnswered) unanswered_at_ = watch_.awake();
   if (standby.reach != Reach::kCutOff) reached_at_ = watch_.awake();
+  if (standby.missed < std::exchange(missed_, standby.missed)) progressed_at_ = watch_.awake();
   if (does_better) did_better_at_ = watch_.awake();
   const bool misses_live_peers = standby.misses_peers && watch_.AwakeSince(did_better_at_) < kPeerIsDeadAfter;
   const bool they_have_died = std::exchange(missed_live_peers_, misses_live_peers) && !misses_live_peers;
@@ -71,7 +72,8 @@ bool HoldDown::IsTrialOver(const PeerReach& standby) const {
   if (standby.reach != Reach::kAnswered) {
     return watch_.AwakeSince(entered_at_) >= config_.address_move + kToReachEveryPeer;
   }
-  return standby.misses_peers && watch_.AwakeSince(std::max(entered_at_, unanswered_at_)) >= kToReachEveryPeer;
+  return standby.misses_peers &&
+         watch_.AwakeSince(std::max({entered_at_, unanswered_at_, progressed_at_})) >= kToReachEveryPeer;
 }
 
 void HoldDown::Enter(State state) {

@@ -40,8 +40,10 @@ class HoldDown {
   AwakeTime unanswered_at_ = kLongAgoAwake;
   AwakeTime on_segment_at_ = kLongAgoAwake;
   AwakeTime did_better_at_ = kLongAgoAwake;
-  AwakeTime lent_at_ = kLongAgoAwake;  // after it was last withheld
-  bool missed_live_peers_ = false;     // at the last step
+  AwakeTime lent_at_ = kLongAgoAwake;        // after it was last withheld
+  AwakeTime progressed_at_ = kLongAgoAwake;  // when the standby last missed fewer peers than before
+  uint32_t missed_ = 0;
+  bool missed_live_peers_ = false;  // at the last step
   bool is_asked_ = false;
   Duration wait_{};
   bool has_arrived_ = false;  // the address, in this trial

@@ -62,6 +62,21 @@ TEST(Caveats, PeerThatIsOffForBothMachinesIsNone) {
   EXPECT_TRUE(site.Ever([&] { return site.verdict().Word() == "unprotected"; }, 4s));
 }
 
+// Packets to the pair's own address never take a peer's way, so the standby's probes of it would go unanswered.
+TEST(Caveats, AssociationBetweenTwoOfOurApplicationsIsOneOnlyWithoutAdoption) {
+  for (const bool adoption : {true, false}) {
+    ProbedPair site(0, adoption);
+    site.pair.reaches_mate = [](Side, size_t) { return true; };
+    site.is_answered = [](const ProbedPair::Probe& probe) { return probe.from == Side::kA; };
+    site.pair.peer = *IpAddress::Parse("10.0.0.1");
+    ASSERT_TRUE(site.pair.Open(Side::kA));
+    site.Run(2s);
+    EXPECT_FALSE(site.Ever([&] { return !site.verdict().is_protected(); }, 6s)) << site.verdict().WhyUnprotected();
+    EXPECT_EQ(site.pair.node(Side::kA).status().associations, 1U);
+    EXPECT_EQ(CaveatsOf(site.pair), adoption ? Names{} : Names{"exposed"});
+  }
+}
+
 TEST(Caveats, WayInThatCannotBeTriedIsOne) {
   std::array<pair::Findings, 2> findings;
   findings[Index(Side::kB)].Set(pair::Check::kWayIn, {pair::Result::kNothingToTest, 0s, 0s});

@@ -37,7 +37,7 @@ class ProbedPair {
 
   void AddPeer(Side dialled) {
     const int number = static_cast<int>(peers_.size());
-    pair.peer = *IpAddress::Parse(fmt::format("10.0.1.{}", number + 1));
+    pair.peer = *IpAddress::Parse(fmt::format("10.0.{}.{}", 1 + number / 250, 1 + number % 250));
     peers_[pair.peer].number = number;
     peers_[pair.peer].tag = pair.Open(dialled).value();
   }

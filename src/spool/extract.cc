@@ -18,8 +18,6 @@ std::span<const Item> TakeSome(std::span<const Item>& items, auto&& size_of) {
   return std::exchange(items, items.subspan(count)).first(count);
 }
 
-constexpr std::string_view kNoApplication = "(none)";
-
 std::vector<std::string> NamesOfMailboxes(const Copy& copy) {
   std::vector<std::string> names;
   for (const auto& [name, mailbox] : copy.mailboxes->mailboxes()) names.push_back(name);

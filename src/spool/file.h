@@ -41,6 +41,9 @@ struct Label {
   }
 };
 
+// Of the spool that carries the origin of a copy without mailboxes. Nobody reads it.
+constexpr std::string_view kNoApplication = "(none)";
+
 // What a spool says of the copy that it was made from.
 struct Origin {
   std::vector<std::string> applications;  // that have a spool of that copy, so that a missing one shows

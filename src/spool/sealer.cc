@@ -14,6 +14,8 @@ SpoolDigest MarkOfGivingUp(const Lineage& lineage, const MachineId& machine) {
   return DigestOf(Mark::kGivenUp, {Crc64(encoded)});
 }
 
+bool IsWhole(const Spool* spool) { return spool->index.is_whole(); }
+
 Copies CopiesFor(const std::string& application, const Copies& copies) {
   Copies own;
   std::ranges::copy_if(copies, std::back_inserter(own),
@@ -98,7 +100,7 @@ bool Lacks(const Selection& selection, const Seal::Share& share) {
 Seal::Share ShareOf(const std::string& application, const Selection& selection) {
   Seal::Share share{.application = application,
                     .read = static_cast<uint32_t>(selection.given.size()),
-                    .is_empty = selection.IsEmpty()};
+                    .is_empty = application == kNoApplication || selection.IsEmpty()};
   for (const Copies* spools : {&selection.given, &selection.superseded}) {
     for (const Spool* spool : *spools) share.spools.push_back(spool->id());
   }
@@ -197,8 +199,9 @@ Decisions Sealer::Decide(const View& view, const HandedIn& handed_in) {
 
 // Returns whether any of them is still waited for.
 bool Sealer::Await(const std::set<MachineId>& machines, const Lineage& lineage, Round& round) const {
-  if (!std::ranges::all_of(round.view.hands_in_as, [&](const MachineId& own) { return round.handed_in.contains(own); }))
-    return true;  // This machine's own disk may yet give up a file.
+  // A node that has yet to hear of its files says nothing of custody. And its own disk may yet give up one.
+  const auto has_handed_in = [&](const MachineId& own) { return round.handed_in.contains(own); };
+  if (round.view.hands_in_as.empty() || !std::ranges::all_of(round.view.hands_in_as, has_handed_in)) return true;
   bool waits = false;
   for (const MachineId& machine : machines) {
     if (round.handed_in.contains(machine) || HasMark(disposal_.releases(), {}, MarkOfGivingUp(lineage, machine)))
@@ -229,6 +232,8 @@ void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
     if (selection.is_damaged || !selection.Reaches(ReachOwedTo(application, copies, position)))
       lacking.insert(application);
   }
+  if (lacking.erase(std::string(kNoApplication)) > 0 && std::ranges::none_of(copies, IsWhole))
+    lacking.insert(custody.applications.begin(), custody.applications.end());
   const std::set<MachineId> machines = WhoMayBeLater(lineage, copies, custody, lacking.empty());
   if (Await(machines, lineage, round)) return;
 

@@ -52,6 +52,18 @@ TEST_F(LonePrimarysLineage, WaitsForTheMateIfTheArbiterWasWiped) {
   EXPECT_FALSE(has_offered[Index(Side::kA)]);
 }
 
+// A node says nothing of custody until its shelf reports files, which a slow disk does late.
+TEST_F(LonePrimarysLineage, IsNotSealedBeforeTheShelfIsToldWhoKeptIt) {
+  alter_view = [](spool::View& view) {
+    view.custody = {};
+    view.hands_in_as.clear();
+  };
+  pair.PowerOff(Side::kA);
+  pair.arbiter() = {.arbiter = 2};
+  Boot(Side::kA);
+  EXPECT_FALSE(has_offered[Index(Side::kA)]);
+}
+
 TEST_F(LonePrimarysLineage, IsNotOfferedByTheMateWhileThatPrimaryMayServeIt) {
   EndItWhileASleeps();
   EXPECT_THAT(AwaitedBy(Side::kB), ElementsAre("a"));

@@ -12,7 +12,10 @@ class NodesWithShelves : public ::testing::Test, private EventLog {
  protected:
   NodesWithShelves() {
     pair.on_spool_order = [this](Side side, spool::Order order) {
-      if (const auto* const view = std::get_if<spool::View>(&order)) views_[Index(side)] = *view;
+      if (auto* const view = std::get_if<spool::View>(&order)) {
+        alter_view(*view);
+        views_[Index(side)] = *view;
+      }
       shelves_[Index(side)]->Execute(std::move(order));
     };
     for (const Side side : kSides) shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
@@ -42,6 +45,7 @@ class NodesWithShelves : public ::testing::Test, private EventLog {
 
   fuzz::SmallPair pair;
   bool calls_get_through = true;
+  std::function<void(spool::View&)> alter_view = [](spool::View&) {};
   std::array<bool, 2> has_offered{};  // a spool to any application
 
  private:

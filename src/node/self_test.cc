@@ -86,10 +86,9 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
   if (mate.hears_segment || mate.role == pair::Role::kPrimary) mate_heard_segment_at_ = context_.watch.awake();
   const PeerProbes::State state = StateOfProbes();
   probes_.Step(store, state);
-  way_in_.Step(state == PeerProbes::State::kProbing && !host_.steers_late && context_.verdict.ReachesAllPeers(self()),
-               probes_.round_trip());
-  adoption_.Step(store, state == PeerProbes::State::kProbing && !host_.steers_late && !host_.diverts && MayTryRoute(),
-                 probes_.round_trip());
+  const bool is_testing = state == PeerProbes::State::kProbing && !host_.steers_late;
+  way_in_.Step(is_testing && context_.verdict.ReachesAllPeers(self()), probes_.round_trip());
+  adoption_.Step(store, is_testing && !host_.diverts && MayTryRoute(), probes_.round_trip());
   if (!context_.peers.MayBeWalledOff(self())) unwalled_at_ = context_.watch.awake();
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
   const bool mate_can_probe = mate.speaks && mate.holds_own_address;

@@ -152,4 +152,4 @@ def test_the_queue_of_a_goroutine_is_kept_at_a_restart(run, peer, port, aside, o
     run(obedient)
     peer.send(association, b"the end")
     peer.await_last(b"the end")
-    assert set(sent) <= set(aside.retained())
+    assert set(sent) <= set(aside.in_doubt())

@@ -21,7 +21,7 @@ def test_without_a_contract_a_request_that_was_put_by_is_kept_and_not_given_agai
     first.await_saying("read")
     first.stop()
     assert answers_of_a_successor(run, peer, association) == []
-    assert b"request" in aside.retained() and "See --finished-by" in first.log()
+    assert b"request" in aside.in_doubt() and "See --finished-by" in first.log()
 
 
 def test_a_kill_loses_nothing_that_a_program_with_a_mapping_was_offered(run, peer, port, aside, tmp_path):
@@ -49,7 +49,7 @@ def test_without_a_contract_a_hole_in_a_long_signaling_answer_is_reported(run, p
     peer.send(peer.connect(port), b"request")
     first.await_saying("sent", 10)
     first.stop()
-    assert "If that was an answer, its end is lost" in first.log() and b"request" in aside.retained()
+    assert "If that was an answer, its end is lost" in first.log() and b"request" in aside.in_doubt()
 
 
 @pytest.mark.parametrize("options", [[], ["--fence-every-send"]], ids=["default", "fenced"])

@@ -74,4 +74,4 @@ def test_a_full_table_stops_no_program_and_loses_no_read(run, peer, port, aside,
     assert peer.await_messages(len(sent)) == [each[:8] for each in sent]
     first.crash()
     assert "kept only as copies" in first.log() and sent[-1] in aside.payloads()
-    assert set(aside.retained()) == set(sent)
+    assert set(aside.in_doubt()) == set(sent)

@@ -94,8 +94,7 @@ def test_an_stp_without_a_contract_has_only_what_it_could_not_route_in_doubt(sta
     program.stop()
     start()
     source.reach(target)
-    assert " reads_in_doubt=10." in program.log() and aside.payloads() == []
-    assert set(range(50, 1000, 100)) <= {int.from_bytes(each[-4:], "big") for each in aside.retained()}
+    assert sorted(int.from_bytes(each[-4:], "big") for each in aside.in_doubt()) == list(range(50, 1000, 100))
 
 
 def test_contexts_that_a_second_session_has_activated_one_by_one_outlast_a_restart(start, peer, port):

@@ -165,10 +165,12 @@ def check_cell(run, peer, port, aside, ledger, shape, end, protocol, contract=No
         peer.send(association, request(number))
     eventually(lambda: {*range(HALF, 2 * HALF), LAST} <= set(stored()))
 
-    recoverable = numbers(aside.payloads() + aside.retained())
+    has_no_receipts = (protocol, contract) == ("none", None)
+    recoverable = numbers(aside.in_doubt() if has_no_receipts else aside.payloads() + aside.retained())
     assert set(range(HALF)) - set(stored()) - set(recoverable) == set()
     assert (repeats(stored()), repeats(numbers(peer.got())), peer.of(hitless.Down)) == ([], [], [])
     if is_kept:
+        assert sorted(numbers(aside.in_doubt())) == sorted(numbers(aside.payloads()))
         assert sorted(numbers(aside.payloads())) == sorted(set(range(HALF)) - set(stored()))
     if is_kept and contract == "answer":
         eventually(lambda: sorted(numbers(peer.got())) == sorted(stored()))

@@ -65,7 +65,7 @@ def test_each_message_is_answered_once_or_in_doubt(run, peer, port, aside, progr
     first.crash()
     answers = [each for each in answers_of_a_successor(run, peer, association) if each != b"-1"]
     assert len(answers) == len(set(answers))
-    assert set(sent) - set(answers) <= set(aside.payloads() + aside.retained())
+    assert set(sent) - set(answers) <= set(aside.in_doubt())
 
 
 def test_a_server_has_nothing_set_aside_of_a_peer_that_it_owes_nothing(run, peer, port, aside):

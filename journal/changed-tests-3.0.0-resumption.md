@@ -32,3 +32,6 @@
 | `moved-arbiter` | After the arbiter has moved beside a full disk, a power cut of both ends no association. | A crash of both processes ends none. | It still demands that the move leaves the WAL resumable. `moved-arbiter-alone` keeps the power cut. |
 | `sim.known_bug_late_rejection` and `sim.known_bug_spare_waits_for_a_side` | A pinned seed fails. | Deleted. `NatBeforeTheStandby.RejectionThatHasWaitedInTheLink*` and `Pair.DisplacedNodeFindsARecord*` play their histories, and pass. | Both bugs are mended, and both seeds had been redrawn. |
 | `sim.known_bug_deaf_standby` and `sim.known_bug_deaf_standby_ends_a_call`, now `sim.drops_a_deaf_standby_*` | Each seed fails. | Each passes. | They are the same seeds. |
+| `SoleWalThatHangs.HoldsUpOutputUntilTheArbiterCanVoidIt`, now `HoldsUpNothingThoughTheArbiterIsAway` | Output waits for the arbiter. | It does not wait, and after a crash of both processes every SACKed message is resumed. | It tests the harm that the wait prevented. |
+| `WalAfterARestoration.ThatIsSoleTellsOfItBeforeTheStandbyCanTakeOver`, now `ThatIsSoleAndCannotTellOfItIsNotResumedByTheFormerStore` | No standby is admitted while the WAL lacks the new store. | One is, and takes over. The former store then resumes nothing, and no spool is exact. | Likewise. |
+| `WalTest.RemovalsAreVouchedForOnlyIfNoneHasFailed`, a line of `RolledBack.RemovalThatAFailedAdoptionHasPutOff*`, and four mutants of `Sole` and of the erasure | A durable removal is reported. | Deleted. The removal that was put off must still be made. | Nothing waits for a removal any more. |

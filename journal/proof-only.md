@@ -37,6 +37,16 @@ The rule costs calls only if traffic has already stood still for 13.5 s, as when
 
 **A wrong guess.** The limit was at first half of `cold_start_after_ms` at the least. With slow heartbeats that was less than an ordinary takeover lasts, and five tests of timers lost their calls. It is now never less than two silences and a knock.
 
+## Which disk counts
+
+A WAL used to say `Sole` or `Shared` in each batch, so that a comparison knew whether the mate's disk had counted. The mate's disk counted again only once the primary's had written `Shared`, or a swap had voided that WAL.
+So a hung disk beside a sound one stopped the traffic while the arbiter was away. After a restoration of the arbiter, an admission also waited until the WAL had noted the new store, and a failed WAL was erased for that.
+
+The notes need none of this, so it is gone. The standby's disk counts while the record names it, unless a machine is about to leave and the primary's own disk keeps up.
+
+**A wrong guess.** We first let the disk of any mate count that output waited for. One seed in 1,250 then lost a SACKed message: the arbiter was away, so the record never named that mate, and the spool was sealed without its copy.
+The handshake had only made that window narrower, since it too let an unnamed mate's disk count once `Shared` was written.
+
 ## What stays
 
 - **An application's word that the primary is stale** (`mailbox::Disputes`). It is the only evidence left where a lone primary was paused while its mate ended the lineage and the arbiter was put back, or where a machine was restored with its memory.

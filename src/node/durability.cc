@@ -7,13 +7,11 @@ using replication::LogIndex;
 
 // The messages that have piled up in a takeover go first. The WAL still gets all that they touch.
 constexpr Duration kBeforeFirstSnapshot = 10ms;
-// Of slow_wal. A disk that takes longer to write `Shared` is passed over, which costs one swap.
-constexpr int kPatienceForShared = 10;
 
 }  // namespace
 
 // A new epoch reveals nothing until a disk that counts has its first index. So if it has revealed anything, that disk's
-// log outranks every log of an earlier epoch.
+// log has a higher stamp than every log of an earlier epoch.
 void Durability::Begin(Standby::Legacy& legacy) {
   if (!mate_ && term_.standby) unsent_.emplace(log(), replication::Position{});
   if (!mate_) local_.mates_disk().is_sound = false;
@@ -51,40 +49,9 @@ void Durability::MatchWalToRules() {
   }
   if (!gated_on_mate_ || (mate_ && mate_->follower().has_snapshot())) unsent_.reset();
   context_.counters.wal_give_ups += !std::exchange(was_waived_, rules().wal_waived()) && was_waived_;
-  ChooseClaim();
   if (!wal()) return;
   // A chain that is filling lacks what the log had when it began. It may count only if the mate's disk has that.
   if (!MateCanShare() && wal()->Continues(local_.mates_disk().holds)) wal()->RelyOnFilling();
-  VoidWalIfItCannotMove();
-}
-
-// If both disks are bad the claim stays as it is, so that whichever recovers first ends the stall.
-void Durability::ChooseClaim() {
-  const uint64_t named = context_.arbiter.record()->wal.id;
-  const bool has_ended = claim_ == Claim::kEndingSole && wal() && wal()->Holds() >= claimed_at_;
-  if (!wal() || claimed_id_ != named || has_ended) claim_ = Claim::kShared;
-  if (!wal()) return;
-
-  const bool shares = MateCanShare() && !(rules().wal_must_stand_alone() && wal()->keeps_up());
-  const bool has_no_choice = !gated_on_mate_ || !context_.config.pair.wal_always;
-  if (shares && claim_ == Claim::kSole) {
-    claim_ = Claim::kEndingSole;
-  } else if (!shares && claim_ != Claim::kSole && (has_no_choice || wal()->keeps_up())) {
-    claim_ = Claim::kSole;
-    claimed_id_ = named;
-  } else {
-    return;
-  }
-  log().RecordNoOp();
-  claimed_at_ = log().latest();
-}
-
-// A former store would still resume it, so until it is gone the record may neither admit a standby nor waive the disks.
-void Durability::VoidWalIfItCannotMove() {
-  if (!wal()->has_failed() || !wal()->moves_home()) return;
-  std::optional<Permit> permit = is_sole() ? wal()->PermitBy(relief()) : std::nullopt;
-  if (!permit) permit = PermitRemoval(proof::MemoryInstead{!rules().asks_for_waiver(), log().replica().whole});
-  if (permit) wal()->Void(*permit);
 }
 
 Wal::Relief Durability::relief() const {
@@ -100,7 +67,7 @@ void Durability::TellMateOfDisk() {
 Instant Durability::EndTurn() {
   TellMateOfDisk();
   if (mate_) mate_->EndTurn(mate_gates());
-  const size_t turn_bytes = local_.EndTurn(relief(), claim_ == Claim::kSole ? claimed_id_ : 0);
+  const size_t turn_bytes = local_.EndTurn(relief(), is_sole());
   TrackUnsynced(turn_bytes);
   return wal() ? WeighDisks() : kNever;
 }
@@ -131,9 +98,18 @@ Instant Durability::WeighDisks() {
   return left > 0s ? context_.watch.now() + left : kNever;
 }
 
+bool Durability::IsMateNamed() const {
+  return mate_gates() && context_.membership.standby_waited_for() == mate_->incarnation();
+}
+
+bool Durability::MatesDiskCounts() const {
+  const bool stands_alone = rules().wal_must_stand_alone() && wal() && wal()->keeps_up();
+  return context_.config.pair.wal_always && IsMateNamed() && !stands_alone;
+}
+
 LogIndex Durability::OnMatesDisk() const {
   const LogIndex holds = local_.mates_disk().holds;
-  return !is_sole() && mate_gates() && holds > inherited_ ? holds : LogIndex{};
+  return MatesDiskCounts() && holds > inherited_ ? holds : LogIndex{};
 }
 
 LogIndex Durability::Committed() const {
@@ -148,23 +124,14 @@ LogIndex Durability::Committed() const {
 
 bool Durability::HasAllRevealed() const { return wal() && wal()->whole_through() >= std::max(released_, inherited_); }
 
-bool Durability::may_stop() const {
-  return HasAllRevealed() && (!wal()->keeps_up() || (claim_ == Claim::kSole && wal()->whole_through() >= claimed_at_));
-}
-
 void Durability::Describe(pair::Progress& progress) const {
   if (!wal()) return;
-  const bool is_slow_to_share =
-      !wal()->is_whole() || wal()->delay() > context_.config.pair.slow_wal / kPatienceForShared;
   progress.wal = {
       .position = OnFirstDisk() > inherited_ ? OnFirstDisk().value : 0,
       .has_all_revealed = std::max(wal()->whole_through(), OnMatesDisk()) >= std::max(released_, inherited_),
       .failed = wal()->has_failed() && !MatesDiskWorksAndCounts(),
       .delay = unsynced_.empty() ? 0s : context_.watch.AwakeSince(unsynced_.front().ended_at),
-      .is_sound = (wal()->is_whole() && wal()->keeps_up()) || MatesDiskWorksAndCounts(),
-      .may_be_sole = is_sole(),
-      .hinders_mates_disk = claim_ == Claim::kEndingSole && MateCanShare() && is_slow_to_share,
-      .moves_home = wal()->moves_home()};
+      .is_sound = (wal()->is_whole() && wal()->keeps_up()) || MatesDiskWorksAndCounts()};
 }
 
 Unreplicated Durability::unreplicated() const {

@@ -11,14 +11,9 @@ constexpr Duration kLongShut = 1s;
 
 // The primary's commit rule: output waits for both memories, and for one disk that *counts*.
 //
-// This machine's disk always counts. The mate's counts unless our WAL may end in `Sole`, under the id that the record
-// names. tests/model/notes.pml has these rules.
-//
-//          the mate's disk is away, and ours works
-//   shared ---------------------------------------> sole
-//     ^                                             | ^
-//     |  our disk has `Shared`, or the record       v |  the mate's disk is whole
-//     +------------ names another id ----------- ending sole
+// This machine's disk always counts. The mate's counts only while the record names it, since a spool is sealed without
+// any other machine. It does not count if either machine is about to leave and this disk keeps up.
+// tests/model/notes.pml has these rules.
 class Durability {
  public:
   // Output also waits for the second disk, unless that is so far behind the first. So a disk that outlives the other
@@ -46,17 +41,15 @@ class Durability {
   replication::LogIndex Committed() const;
   replication::LogIndex inherited() const { return inherited_; }
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
-  bool is_sole() const { return claim_ != Claim::kShared; }
+  bool is_sole() const { return !MatesDiskWorksAndCounts(); }
   // This machine's disk has all that was revealed, and will have all that is.
-  bool has_whole_wal() const { return claim_ == Claim::kSole && HasAllRevealed(); }
+  bool has_whole_wal() const { return !MatesDiskCounts() && HasAllRevealed(); }
   // It has all that was revealed, and could be resumed alone if it works.
-  bool may_stop() const;
+  bool may_stop() const { return HasAllRevealed() && (!wal()->keeps_up() || !MatesDiskCounts()); }
   void Describe(pair::Progress& progress) const;
   bool mate_gates() const { return mate_ && rules().gating_mate() == mate_->incarnation(); }
 
  private:
-  enum class Claim { kShared, kSole, kEndingSole };
-
   // A turn that no disk has yet.
   struct Unsynced {
     replication::LogIndex index;
@@ -71,14 +64,14 @@ class Durability {
 
   Unreplicated unreplicated() const;
   void StartWal();
-  void ChooseClaim();
-  void VoidWalIfItCannotMove();
   void TrackUnsynced(size_t turn_bytes);
   Instant WeighDisks();
   bool HasAllRevealed() const;
-  bool MateHasSoundDisk() const { return mate_gates() && local_.mates_disk().is_sound; }
+  bool IsMateNamed() const;
+  bool MateHasSoundDisk() const { return IsMateNamed() && local_.mates_disk().is_sound; }
   bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk(); }
-  bool MatesDiskWorksAndCounts() const { return !is_sole() && MateCanShare(); }
+  bool MatesDiskCounts() const;
+  bool MatesDiskWorksAndCounts() const { return MatesDiskCounts() && MateHasSoundDisk(); }
   replication::LogIndex OnMatesDisk() const;  // as far as that counts
   replication::LogIndex OnFirstDisk() const { return std::max(wal()->Holds(), OnMatesDisk()); }
   Wal::Relief relief() const;
@@ -96,10 +89,6 @@ class Durability {
   std::optional<Follower> unsent_;
   bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
   bool was_waived_ = false;                         // likewise
-
-  Claim claim_ = Claim::kShared;
-  uint64_t claimed_id_ = 0;
-  replication::LogIndex claimed_at_;  // the index of the latest `Sole` or `Shared`
 
   replication::LogIndex on_disks_;  // with the grace
   std::deque<Lead> leads_;

@@ -72,8 +72,6 @@ class Environment : public EventLog, public Random {
   virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
   // That segment, of an earlier process, is damaged. Its removal takes it out of the WAL, but keeps its bytes.
   virtual void PreserveWal(uint64_t /*segment*/) {}
-  // Node::OnWalSynced(ticket) follows once every removal before this is durable. If one has failed, nothing follows.
-  virtual void SyncWalRemovals(uint64_t ticket) = 0;
   // The next process is told, by Node::RecallRevealed, unless the machine boots first.
   virtual void NoteRevealed(const pair::Revealed&) {}
   // Writes and syncs a little beside the WAL, and looks whether the WAL could grow to `room` bytes in all.

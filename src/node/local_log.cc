@@ -33,11 +33,11 @@ void LocalLog::EraseWal(Permit permit) {
   Wal::Erase(context_, permit);
 }
 
-size_t LocalLog::EndTurn(Wal::Relief relief, uint64_t sole) {
+size_t LocalLog::EndTurn(Wal::Relief relief, bool is_sole) {
   log_.EndTurn();
   if (mates_disk_.room.at_most != SIZE_MAX) context_.mates_disk_size = mates_disk_.room.at_most;
   if (!wal_) return 0;
-  wal_->SetSole(sole);
+  wal_->SetSole(is_sole);
   relief.mates_disk_reached = std::min(mates_disk_.holds, log_.latest());
   return wal_->EndTurn(relief);
 }

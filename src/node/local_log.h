@@ -31,8 +31,8 @@ class LocalLog {
   void SetResumable(bool resumable) { resumable_ = resumable; }
   void StartWal() { wal_.emplace(context_, log_, std::nullopt); }
   void EraseWal(Permit permit);
-  // Hands the turn's facts to the WAL, and returns their size. With `sole`, they say that only this disk counts.
-  size_t EndTurn(Wal::Relief relief, uint64_t sole = 0);
+  // Hands the turn's facts to the WAL, and returns their size. `is_sole` if no other disk takes them.
+  size_t EndTurn(Wal::Relief relief, bool is_sole = false);
 
   Log& log() { return log_; }
   const Log& log() const { return log_; }

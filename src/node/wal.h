@@ -16,8 +16,7 @@ struct WalEnd {
   uint64_t id = 0;  // of its segments
   replication::Position position;
   replication::LogIndex index;
-  uint64_t sole = 0;                      // as in its last batch
-  uint64_t mates_disk_size = UINT64_MAX;  // likewise
+  uint64_t mates_disk_size = UINT64_MAX;  // as in its last batch
 };
 
 // The follower on the local disk. It lasts as long as the copy that it describes, through every change of role.
@@ -55,8 +54,8 @@ class Wal {
     Remove(context, context.first_segment, context.next_segment, permit);
   }
 
-  // For the batches from now on: see replication::WalBatch.
-  void SetSole(uint64_t sole) { sole_ = sole; }
+  // For the batches from now on: see replication::WalAppend.
+  void SetSole(bool is_sole) { is_sole_ = is_sole; }
   // Something else keeps what the log had when this chain began. So from its next batch on, the chain counts although
   // it is still filling. That batch says so, which forbids the resumption of any shorter log.
   void RelyOnFilling();
@@ -64,8 +63,6 @@ class Wal {
   void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
   // The node is stopping, so there is no live traffic that the snapshot could delay.
   void Hurry() { is_saving_ = true; }
-  // Of one that has failed: removes its segments, so that no store, however old, can have them resumed.
-  void Void(Permit permit);
 
   // If the mate's disk has a whole WAL that is later than this one.
   std::optional<Permit> PermitBy(const Relief& relief) const;
@@ -97,8 +94,6 @@ class Wal {
   Duration delay() const { return pending_.empty() ? 0s : context_.watch.AwakeSince(pending_.front().written_at); }
   bool keeps_up() const { return !is_stopped() && delay() <= context_.config.pair.slow_wal; }
   bool awaits_sync() const { return !pending_.empty(); }
-  // The disk may hold something that could be resumed, and that does not tell of the record's latest restoration.
-  bool moves_home() const;
   size_t longest_segment() const { return longest_segment_; }  // as of a sync
 
  private:
@@ -109,7 +104,6 @@ class Wal {
     uint64_t ticket = 0;
     replication::Position position;
     replication::LogIndex index;
-    uint64_t home = 0;
     bool relied_on = false;
     AwakeTime written_at;
     size_t size = 0;
@@ -151,7 +145,7 @@ class Wal {
   Context& context_;
   Log& log_;
   Phase phase_ = Phase::kFilling;
-  uint64_t sole_ = 0;
+  bool is_sole_ = false;
   Signposts signposts_{log_.replica()};
   std::optional<Follower> follower_;
   std::deque<Pending> pending_;
@@ -184,8 +178,6 @@ class Wal {
   std::optional<Replacement> replacement_;
 
   uint64_t home_ = context_.arbiter.record() ? context_.arbiter.record()->home() : 0;  // that new batches tell
-  uint64_t home_on_disk_ = home_;
-  std::optional<uint64_t> voiding_;  // the ticket of the removal
 
   AwakeTime tried_at_ = kLongAgoAwake;
   AwakeTime stopped_at_ = kLongAgoAwake;

@@ -9,25 +9,19 @@ void PrimaryRules::Step(const Progress& progress) {
   gating_.Step(progress.follower);
   has_standby() ? witnesses_.Step(mate_in_doubt(), progress.testimony) : witnesses_.Dismiss();
   wal_.Step(progress.wal, has_standby());
-  if (!mate_in_doubt() && !(progress.wal && progress.wal->hinders_mates_disk)) unhindered_at_ = context_.watch.awake();
+  if (!mate_in_doubt()) unhindered_at_ = context_.watch.awake();
   const bool overdue = switchover_asked_at_ && context_.watch.AwakeSince(*switchover_asked_at_) > kSwitchoverTimeout;
   if (!has_standby() || overdue) switchover_asked_at_.reset();
   if (!context_.config.single) WriteRecord(progress);
 }
 
-// Whether the record may name a standby, or void the WAL. Not in a restoration, nor after it while the former store
-// could still have that WAL resumed alone.
-bool PrimaryRules::MayOutgrowWal(const Progress& progress) const {
-  if (context_.arbiter.after_reset()) return false;
-  return has_standby() || !(progress.wal && progress.wal->may_be_sole && progress.wal->moves_home);
-}
-
 Record PrimaryRules::Desired(const Progress& progress) const {
   Record desired = record();
   desired.standby.reset();
+  const bool is_restoration = context_.arbiter.after_reset().has_value();
   // Admission, steps two and three: once it holds all that was released before the gating began, swap it in.
   if (gating_mate() && !mate_in_doubt() && (gating_.admitted() || progress.follower->holds_released) &&
-      MayOutgrowWal(progress)) {
+      !is_restoration) {
     desired.standby = Member{Other(context_.config.side), *gating_mate()};
   }
   if (switchover_asked_at_ && desired.standby) {
@@ -42,13 +36,8 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   }
   // A WAL is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !gating_.admitted() && !wal_.always();
-  // The swap that drops the standby must leave the id, since that WAL may then be the only second copy.
-  const bool passed_over = desired.standby && progress.wal && progress.wal->hinders_mates_disk;
-  if (relieved && MayOutgrowWal(progress)) desired.wal = {wal_.next_id()};
-  if (passed_over && MayOutgrowWal(progress)) desired.wal.id = wal_.next_id();
-  // A former store knows of no waiver, so the disk must first have noted that there is another.
-  const bool may_waive = !context_.arbiter.after_reset() && progress.wal && !progress.wal->moves_home;
-  if (wal_.asks_for_waiver() && may_waive) desired.wal.position = WalMark::kWaived;
+  if (relieved) desired.wal = {wal_.next_id()};
+  if (wal_.asks_for_waiver() && !is_restoration) desired.wal.position = WalMark::kWaived;
   vacancy_.Amend(desired);
   return desired;
 }

@@ -63,7 +63,6 @@ class PrimaryRules {
  private:
   bool MateSeesSameReset() const;
   bool MayReturnToFormerStore() const;
-  bool MayOutgrowWal(const Progress& progress) const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue(const Progress& progress) const;

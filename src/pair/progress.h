@@ -34,10 +34,6 @@ struct WalProgress {
   bool failed = false;           // all of them
   Duration delay{};              // of the oldest turn that none has
   bool is_sound = true;          // One has a whole WAL, and keeps up.
-  bool may_be_sole = false;      // This machine's WAL may end in `Sole`, under the record's id.
-  // The mate's disk would count, but for that. And this machine's is too bad to write `Shared`.
-  bool hinders_mates_disk = false;
-  bool moves_home = false;  // This machine's disk does not yet say that the record has been restored.
 };
 
 // What the node has lately heard of the world beyond its mate.

@@ -35,7 +35,7 @@ WalDuty::Disks WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_st
   if (waived() && may_waive) {
     return wal->is_sound && context_.watch.AwakeSince(waived_at_) >= rest_ ? Disks::kWorking : Disks::kWaived;
   }
-  const bool stalls = (wal->failed || wal->delay > config.slow_wal) && !wal->hinders_mates_disk;
+  const bool stalls = wal->failed || wal->delay > config.slow_wal;
   if (!stalls) return Disks::kWorking;
   if (!may_waive) return Disks::kAwaited;
   // A swap that is unsettled may be one that lowers the mark.

@@ -29,7 +29,7 @@ class WalDuty {
   bool waived() const { return disks_ == Disks::kWaived; }
   // The position that the record should have.
   uint64_t Mark(const std::optional<WalProgress>& wal) const;
-  // A record that names this voids every Sole so far.
+  // A record that names this voids the WAL that the present one names.
   uint64_t next_id() const { return next_id_; }
 
  private:

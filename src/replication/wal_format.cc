@@ -34,7 +34,7 @@ void AppendEntry(Bytes& out, uint64_t segment, const WalEntry& entry) {
 
 WalAppend WalAppend::OfBatch(Bytes before, const WalBatch& batch, SharedBytes facts) {
   HITLESS_ASSERT(batch.facts.empty());
-  WalAppend append{.head = std::move(before), .facts = std::move(facts), .is_sole = batch.sole != 0};
+  WalAppend append{.head = std::move(before), .facts = std::move(facts)};
   const auto size = static_cast<uint32_t>(append.facts.size());
   const auto length = static_cast<uint32_t>(EncodedSize(WalBatch::kType, batch) + size + sizeof(uint32_t));
   append.checked_from = append.head.size() + EncodedSize(length, WalBatch::kType);

@@ -43,15 +43,13 @@ struct WalBatch {
   Position position;
   Position durable;  // what had been synced when this was written: damage up to there is no torn tail
   ByteView facts;
-  // Of the arbiter's record. Only a record with that home can say that the WAL is current. Zero from a version that
-  // does not tell.
+  // Of the arbiter's record. Only a record with that home can say that the WAL had no successor. Zero from a version
+  // that does not tell.
   uint64_t home = 0;
 
-  // The stamp of the log with this batch. Version 1 has none, and each of its batches is `Sole` under the header's id.
+  // The stamp of the log with this batch. Version 1 has none.
   Epoch epoch;
   LogIndex index;
-  // `Sole`: the record's id, if nothing later was revealed that this WAL lacks. Zero is `Shared`.
-  uint64_t sole = 0;
   bool relied_on = false;  // Output may have relied on this batch, even if no snapshot before it is whole.
 
   // For a reader that has lost the header, or other batches: see node/signposts.h. Version 2.0.0 has neither.
@@ -65,11 +63,10 @@ struct WalBatch {
     FieldsAfterFacts(self, visit);
   }
   static void FieldsAfterFacts(auto& self, auto&& visit) {
-    bool flag = false;  // These two are unused.
+    std::array<uint8_t, 9> sole{};  // Only version 2 uses these two.
     std::array<uint8_t, 20> stamp{};
-    visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(self.sole), Appended(flag),
-          Appended(self.relied_on), Appended(stamp), Appended(self.lineage), Appended(self.signposts),
-          Appended(self.mates_disk_size));
+    visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(sole), Appended(self.relied_on),
+          Appended(stamp), Appended(self.lineage), Appended(self.signposts), Appended(self.mates_disk_size));
   }
 };
 

@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <map>
 #include <random>
 
@@ -149,6 +150,13 @@ class WalTest : public testing::Test {
     last_synced_.wait(before);
   }
 
+  static void AwaitKeeper(Wal& wal) {
+    const auto idle = std::make_shared<std::promise<void>>();
+    const std::future<void> done = idle->get_future();
+    wal.WhenIdle([idle] { idle->set_value(); });
+    done.wait();
+  }
+
   void WritePlain(uint64_t segment, const std::string& bytes) {
     folder_.Write(PlainSegmentPath(folder_.path(), segment).filename().string(), bytes);
   }
@@ -179,20 +187,6 @@ TEST_F(WalTest, NextProcessRecoversWhatWasSynced) {
   });
   EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2, 3}));
   EXPECT_EQ(Live(), (Contents{{9, "abc"}, {10, ""}}));
-}
-
-TEST_F(WalTest, RemovalsAreVouchedForOnlyIfNoneHasFailed) {
-  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
-  Live([](Wal& wal) {
-    wal.Remove(1, 2);
-    wal.SyncRemovals(2);
-  });
-  std::filesystem::create_directory(PlainSegmentPath(folder_.path(), 2));  // which cannot be unlinked
-  Live([](Wal& wal) {
-    wal.Remove(2, 3);
-    wal.SyncRemovals(3);
-  });
-  EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
 }
 
 // As version 1.0.0 marks a segment that it has given up.
@@ -421,17 +415,15 @@ TEST_F(RolledBack, StartThatWritesNothingLeavesTheEarlierVersionItsFiles) {
   EXPECT_EQ(*ListPlainSegments(folder_.path()), (std::set<uint64_t>{1, 2}));
 }
 
-TEST_F(RolledBack, RemovalThatAFailedAdoptionHasPutOffIsMadeAndVouchedForLater) {
+TEST_F(RolledBack, RemovalThatAFailedAdoptionHasPutOffIsMadeLater) {
   Live([&](Wal& wal) {
     const std::filesystem::path obstacle = AdoptedSegmentPath(folder_.path(), Survey().unadopted.front());
     std::filesystem::create_directory(obstacle);
     wal.Remove(0, 6);
-    wal.SyncRemovals(7);
     while (!log_.Has("wal_not_removed")) std::this_thread::yield();
     std::filesystem::remove(obstacle);
     wal.Restock();
   });
-  EXPECT_EQ(synced_.back(), 7U);
   EXPECT_TRUE(HoldsNothing());
 }
 
@@ -647,9 +639,7 @@ class RecycledFile : public WalTest {
       on_sync = [](int file) { return lseek(file, 0, SEEK_CUR) == 0; };
       before_ = Load(FileOf(1));
       wal.Remove(1, 2);
-      const uint64_t ticket = last_synced_;
-      wal.SyncRemovals(ticket + 1);
-      last_synced_.wait(ticket);
+      AwaitKeeper(wal);
       AppendAndWait(wal, 3, bytes_);
     });
     path_ = FileOf(3);
@@ -708,11 +698,6 @@ class WalOnAFullDisk : public WalTest {
 
   static void AwaitReserve(const Wal& wal) {
     while (wal.reserve() < kReserve) std::this_thread::yield();
-  }
-  void AwaitKeeper(Wal& wal) {
-    const uint64_t before = last_synced_;
-    wal.SyncRemovals(before + 1);
-    last_synced_.wait(before);
   }
 
   static constexpr size_t kReserve = 4 * WalFile::kSize;

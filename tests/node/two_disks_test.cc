@@ -260,7 +260,7 @@ TEST_F(TwoDisks, AreBothKeptByAStopOfBothMachinesWithoutTheArbiter) {
   EXPECT_EQ(MessagesKept(), tsn);
 }
 
-// The primary's disk hangs while its WAL ends in `Sole`, and the standby's disk is back.
+// The primary's disk hangs after it has been the only one, and the standby's disk is back.
 class SoleWalThatHangs : public TwoDisks {
  protected:
   void Hang() {
@@ -280,13 +280,29 @@ TEST_F(SoleWalThatHangs, IsPassedOverAndThenNotResumedAlone) {
   EXPECT_EQ(SpooledBy(Side::kA), tsn - 2);
 }
 
-TEST_F(SoleWalThatHangs, HoldsUpOutputUntilTheArbiterCanVoidIt) {
+TEST_F(SoleWalThatHangs, HoldsUpNothingThoughTheArbiterIsAway) {
   pair.arbiter_away = true;
   pair.RunFor(3s);
   MakeSoleBesideStandby();
   Hang();
-  EXPECT_FALSE(IsSackedWithin(1s));
-  pair.arbiter_away = false;
+  EXPECT_TRUE(IsSackedWithin(100ms));
+  KillBoth(/*boots=*/false);
+  StartBoth();
+  EXPECT_EQ(MessagesResumed(), tsn);
+}
+
+// A spool would be sealed without that mate, and so lack what only its disk has.
+TEST_F(TwoDisks, OfAMateThatTheRecordDoesNotNameCountsForNothing) {
+  pair.PowerOff(Side::kB);
+  pair.RunFor(1s);
+  pair.without_arbiter = Side::kA;
+  pair.Start(Side::kB);
+  pair.RunFor(100ms);
+  ASSERT_EQ(state(Side::kB), WalState::kComplete);
+  ASSERT_FALSE(pair.arbiter().record->standby);
+  pair.disk_stalls = Side::kA;
+  EXPECT_FALSE(IsSackedWithin(100ms));
+  pair.without_arbiter.reset();
   EXPECT_TRUE(IsSackedWithin(3s));
 }
 

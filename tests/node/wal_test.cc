@@ -388,7 +388,7 @@ TEST_F(WalAfterARestoration, MakesNoExactSpoolIfTheFormerStoreEndsTheLineage) {
   EXPECT_EQ(pair.exact_spools, 0u);
 }
 
-TEST_F(WalAfterARestoration, ThatIsSoleTellsOfItBeforeTheStandbyCanTakeOver) {
+TEST_F(WalAfterARestoration, ThatIsSoleAndCannotTellOfItIsNotResumedByTheFormerStore) {
   const pair::Reading reset = std::exchange(pair.arbiter(), former);
   MakeSoleBesideStandby();
   pair.arbiter() = reset;
@@ -397,7 +397,15 @@ TEST_F(WalAfterARestoration, ThatIsSoleTellsOfItBeforeTheStandbyCanTakeOver) {
     pair.RunFor(1ms);
   }
   pair.RunFor(3s);
-  EXPECT_FALSE(pair.arbiter().record.value().standby);
+  ASSERT_TRUE(pair.arbiter().record.value().standby);
+  pair.Kill(Side::kA);
+  pair.disk_stalls.reset();
+  pair.disk_full = false;
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  pair.arbiter() = former;
+  EXPECT_NE(RestartPrimary(), pair::Reason::kResumed);
+  EXPECT_EQ(pair.exact_spools, 0U);
 }
 
 // The gateway is idle, so the batch that tells of the restoration is the first to meet the fault.

@@ -140,10 +140,8 @@ class Pair : public testing::Test {
     }
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->wal()) {
-      progress.wal = {.failed = self.disk_full,
-                      .delay = self.disk_delay,
-                      .is_sound = !self.disk_full && self.disk_delay == 0s,
-                      .may_be_sole = true};
+      progress.wal = {
+          .failed = self.disk_full, .delay = self.disk_delay, .is_sound = !self.disk_full && self.disk_delay == 0s};
     }
     while (self.membership.Step(progress)) {
       if (const auto end = self.membership.PollEnd()) self.spooled = end;

@@ -204,7 +204,6 @@ class Machine final : node::Environment {
     news_.push_back([this](Instant) { node_.OnDiskTried(std::nullopt); });
   }
   void RemoveWal(uint64_t, uint64_t) override {}
-  void SyncWalRemovals(uint64_t) override {}
   void SetFence(Instant) override {}
   void HoldAddresses(Side, bool) override {}
   void ProbeSegment() override {}

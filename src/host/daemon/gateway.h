@@ -94,7 +94,6 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
   void NoteRevealed(const pair::Revealed& note) override { revealed_.Write(note); }
   void PreserveWal(uint64_t segment) override { wal_.Preserve(segment); }
-  void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
     // Tables and checkpoints count for the reserve, but a disk without that much room for them is still fit.
     const size_t for_tables = 3 * node_.copies().front()->standing_bytes();

@@ -169,12 +169,6 @@ void Wal::Perform(const Removing& removing) {
 
 void Wal::Perform(RetryingRemovals) {
   for (const Removing& removing : std::exchange(put_off_, {})) Perform(removing);
-  if (put_off_.empty() && awaited_removals_) keeper_.Push(*std::exchange(awaited_removals_, std::nullopt));
-}
-
-void Wal::Perform(SyncingRemovals syncing) {
-  awaited_removals_ = syncing;
-  Perform(RetryingRemovals{});
 }
 
 void Wal::Perform(Preserving preserving) {
@@ -233,13 +227,6 @@ void Wal::AsKeeper(const Removal& removal) {
   unfinished_.push_back(removal);
 }
 
-void Wal::AsKeeper(SyncingRemovals syncing) {
-  const absl::Status synced = stock_.Settle();
-  if (!synced.ok() && !unreported_) WarnOfRemoval(synced);
-  unreported_ = synced.ok() && unfinished_.empty() ? std::nullopt : std::optional(syncing);
-  if (!unreported_) reports_.synced({syncing.ticket});
-}
-
 // A later segment may build on the one that has lost a file, so the latest is given up.
 void Wal::LookForLostFiles() {
   const auto is_shorter = [](size_t least, const std::filesystem::path& path) {
@@ -266,7 +253,6 @@ void Wal::AsKeeper(Restocking restocking) {
   LookForLostFiles();
   std::erase_if(unfinished_,
                 [&](const Removal& one) { return RemoveSegment(folder_, one.segment, one.files, stock_, log_).ok(); });
-  if (unreported_) AsKeeper(*unreported_);
   if (restocking.stopping) stock_.GiveUpReserve();
   stock_.Trim();
   if (const auto wanted = restocking.stopping ? 0 : restocking.for_backlog) stock_.for_backlog().Fit(*wanted);

@@ -51,8 +51,8 @@ class Wal {
   size_t reserve() const { return stock_.bytes(); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
   void Preserve(uint64_t segment) { writer_.Push(Preserving{segment}); }
-  // The ticket is reported once every removal so far is durable. If that takes retries, only the latest ticket is.
-  void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
+  // Calls that once both threads have done all that was asked of them before.
+  void WhenIdle(std::function<void()> call) { writer_.Push(Calling{std::move(call)}); }
 
  private:
   struct Appending {
@@ -66,8 +66,8 @@ class Wal {
     bool is_retry = false;
   };
   struct RetryingRemovals {};
-  struct SyncingRemovals {
-    uint64_t ticket;
+  struct Calling {
+    std::function<void()> call;
   };
   struct Preserving {
     uint64_t segment;
@@ -75,7 +75,7 @@ class Wal {
   struct Vouching {
     bool at_once = false;
   };
-  using Operation = std::variant<Appending, Vouching, Removing, RetryingRemovals, Preserving, SyncingRemovals>;
+  using Operation = std::variant<Appending, Vouching, Removing, RetryingRemovals, Preserving, Calling>;
 
   struct Removal {
     SegmentFiles files;
@@ -93,14 +93,14 @@ class Wal {
     std::optional<size_t> for_backlog;
   };
   struct Growing {};
-  using Chore = std::variant<Removal, Recovered, FileBegun, SyncingRemovals, Restocking, Growing>;
+  using Chore = std::variant<Removal, Recovered, FileBegun, Calling, Restocking, Growing>;
 
   void Perform(const Appending& appending);
   void Perform(const Removing& removing);
   void Perform(Preserving preserving);
   void Perform(Vouching vouching);
   void Perform(RetryingRemovals);
-  void Perform(SyncingRemovals syncing);
+  void Perform(const Calling& calling) { keeper_.Push(calling); }
   absl::Status AdoptPlainSegments();
   absl::Status Write(const replication::WalAppend& append);
   absl::Status WritePiece(ByteView bytes);
@@ -113,7 +113,7 @@ class Wal {
   void AsKeeper(const FileBegun& begun) { written_[begun.segment].push_back(begun.path); }
   void LookForLostFiles();
   void AsKeeper(const Recovered& recovered) { recovered_ = recovered.segments; }
-  void AsKeeper(SyncingRemovals syncing);
+  static void AsKeeper(const Calling& calling) { calling.call(); }
   void AsKeeper(Restocking restocking);
   void AsKeeper(Growing);
   void GrowStock();
@@ -130,8 +130,7 @@ class Wal {
   // The writer's own.
   std::map<uint64_t, SegmentFiles> segments_;
   std::deque<SegmentNumbers> unadopted_;
-  std::vector<Removing> put_off_;                    // until those are adopted
-  std::optional<SyncingRemovals> awaited_removals_;  // likewise
+  std::vector<Removing> put_off_;  // until those are adopted
   std::optional<uint64_t> current_;
   std::optional<WalFile> file_;  // nothing once the current segment has failed
   std::vector<uint64_t> unsynced_tickets_;
@@ -142,7 +141,6 @@ class Wal {
   enum class LastSync : uint8_t { kVouchedFor, kNew, kQuiet } last_sync_ = LastSync::kVouchedFor;
 
   // The keeper's own.
-  std::optional<SyncingRemovals> unreported_;
   std::map<uint64_t, SegmentFiles> recovered_;  // and not yet removed. They may stand in for a spool.
   std::vector<Removal> unfinished_;             // They are tried again at each Restock.
   std::map<uint64_t, std::vector<std::filesystem::path>> written_;  // by this process, and still part of the WAL

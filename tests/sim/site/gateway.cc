@@ -514,10 +514,6 @@ void Gateway::NoteRevealed(const pair::Revealed& note) {
   holding_ ? held_.push_back(std::move(write)) : write();
 }
 
-void Gateway::SyncWalRemovals(uint64_t ticket) {
-  Do(Effect::kWal, [=, this] { machine_.disk.SyncRemovals(ticket); });
-}
-
 // The plan has the most that any process gets.
 node::Config Gateway::DrawShards(node::Config config) {
   if (config.shards == 1) return config;

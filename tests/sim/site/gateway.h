@@ -104,7 +104,6 @@ class Gateway final : public Program, private node::Environment {
   void TryDisk(size_t room) override;
   void RemoveWal(uint64_t first_segment, uint64_t end_segment) override;
   void NoteRevealed(const pair::Revealed& note) override;
-  void SyncWalRemovals(uint64_t ticket) override;
   void OrderSpool(spool::Order order) override;
   void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override;
   void Dispose(std::shared_ptr<void>) override {}

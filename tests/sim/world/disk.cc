@@ -37,9 +37,6 @@ void Disk::SyncLater() {
 void Disk::Complete(const Operation& operation) {
   if (operation.removal) {
     files_.erase(files_.lower_bound(operation.segment), files_.lower_bound(operation.end_segment));
-    if (operation.ticket == 0) return;
-    run_.Count("disk: void WAL erased");
-    writer_.on_synced(operation.ticket);
     return;
   }
   File& file = Open(operation.segment);

@@ -30,7 +30,6 @@ class Disk {
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   void Remove(uint64_t first_segment, uint64_t end_segment);
-  void SyncRemovals(uint64_t ticket) { Queue({.ticket = ticket, .removal = true}); }
   const Files& files() const { return files_; }
   bool IsBeingRemoved(uint64_t segment) const;
 

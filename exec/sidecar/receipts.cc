@@ -121,7 +121,7 @@ void Receipts::KeepCopy(const Association& association, const client::Message& m
 
 Contract::Terms Receipts::TermsOf(const Record& record, Protocol protocol) const {
   const Association& association = *record.association;
-  if (context_.resets.Settles(association, protocol)) return Contract::Terms::Exempt();
+  if (context_.resets.Settles(association, protocol, record.payload)) return Contract::Terms::Exempt();
   Contract::Terms terms = context_.settings.contract.TermsOfRead(protocol, association.up.association, record.payload,
                                                                  record.header.serial);
   terms.may_repeat &= record.sequence == 0 || !association.reads.WasBegun(record.sequence);
@@ -222,9 +222,12 @@ void Receipts::Evict(size_t most_reads, size_t most_bytes) {
   while (open_.all().size() > most_reads || open_.bytes() > most_bytes) {
     const auto& [id, read] = *open_.all().begin();
     const bool has_copy_in_doubt = read.at_rest == AtRest::kInDoubt && read.key.empty();
-    if (read.place != ReadPlace::kListed && !has_copy_in_doubt) {
+    const bool needs_keeping = read.place != ReadPlace::kListed && !has_copy_in_doubt;
+    if (needs_keeping && context_.retainer.keeps_copies()) {
       CopyInDoubt(read);
       context_.complaints.Add("More reads lack a receipt than the table takes, so the oldest are kept only as copies.");
+    } else if (needs_keeping) {
+      context_.aside.Add(read, Reason::kInDoubt);
     }
     open_.Drop(Id{id});
   }

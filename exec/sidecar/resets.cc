@@ -18,9 +18,12 @@ bool HasSession(const Transcript& transcript) {
 
 }  // namespace
 
-bool Resets::Settles(const Association& association, Protocol protocol) const {
-  return IsRan(protocol) && IsRan(association.transcript.protocol()) &&
-         context_.settings.on_succession != OnSuccession::kKeep;
+// A Reset ends the UE connections, and a replay has the opening. Neither makes up for another message, such as a
+// warning.
+bool Resets::Settles(const Association& association, Protocol protocol, ByteView message) const {
+  if (!IsRan(protocol) || !IsRan(association.transcript.protocol())) return false;
+  if (context_.settings.on_succession == OnSuccession::kKeep) return false;
+  return UeConnectionOf(protocol, message).role != UeConnection::Role::kNone || !IsOpaqueTraffic(protocol, message);
 }
 
 bool Resets::Inherit(Association& association) {

@@ -14,8 +14,8 @@ class Resets {
  public:
   explicit Resets(Context& context) : context_(context) {}
 
-  // Whether a succession voids a read of this protocol, so that it is neither listed nor given again.
-  bool Settles(const Association& association, Protocol protocol) const;
+  // Whether a succession voids this read, so that it is neither listed nor given again.
+  bool Settles(const Association& association, Protocol protocol, ByteView message) const;
 
   // Returns false if the association is to be closed.
   bool Inherit(Association& association);

@@ -32,7 +32,7 @@ void Retainer::Add(const OpenReads::Stored& read, bool is_in_doubt) {
   ++notes_.reads;
   notes_.without_receipt += is_in_doubt ? 1 : 0;
   doubts_in_block_ += is_in_doubt ? 1 : 0;
-  if (const mailbox::RingSize ring = size(); ring.seconds == 0 && ring.bytes == 0) return;
+  if (!keeps_copies()) return;
   if (is_in_doubt) notes_.NoteNoReceipt(messages_in_block_);
   ++messages_in_block_;
   const client::Message& message = read.message;

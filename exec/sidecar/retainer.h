@@ -24,6 +24,7 @@ class Retainer {
   void KeepAll();  // The program has lost a process or its place, so its run ends.
   void Tick();
   bool lacks_room() const;
+  bool keeps_copies() const { return size().seconds != 0 || size().bytes != 0; }
 
  private:
   struct Request {

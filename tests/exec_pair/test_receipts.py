@@ -1,5 +1,6 @@
 """What each contract gives: held requests are answered, a planned restart waits, and the list is exact."""
 
+import json
 import os
 import signal
 import subprocess
@@ -191,6 +192,35 @@ def test_reads_beyond_what_the_table_takes_are_kept_as_copies(run, peer, port, a
     assert "the oldest are kept only as copies" in first.log()
     first.crash()
     assert set(aside.retained()) == set(sent)
+
+
+def test_reads_beyond_what_the_table_takes_are_set_aside_if_no_copies_are_kept(run, peer, port, aside):
+    text = "ours = listening().accept()[0]\nwhile len(ours.recv(1 << 20)) > 10: pass\nsay('all'); input()"
+    first, association = run(text, *BY_CALL, "--retain-for", 0), peer.connect(port)
+    sent = [bytes([number]) * (1 << 20) for number in range(66)] + [b"last"]
+    for each in sent:
+        peer.send(association, each)
+    first.await_saying("all")
+    first.crash()
+    on_file = [bytes.fromhex(json.loads(line)["payload"]) for line in aside.on_file().splitlines()]
+    assert {each[0] for each in aside.payloads() + on_file} == {each[0] for each in sent}
+
+
+def test_each_fork_of_a_sip_request_is_answered_once(run, peer, port, aside):
+    text = r"""
+ours = listening().accept()[0]
+while message := ours.recv(200):
+    if not (%s and b"desk" in message): ours.send(b"SIP/2.0 486 Busy" + message[message.index(b"\r\n"):])
+"""
+    first, association = run(text % True, "--finished-by", "answer"), peer.connect(port)
+    head = b"\r\nVia: SIP/2.0/SCTP proxy;branch=z9hG4bK%s\r\nCall-ID: 7\r\nCSeq: 1 INVITE\r\n\r\n"
+    for fork in b"desk", b"mobile":
+        peer.send(association, b"INVITE sip:a@b SIP/2.0" + head % fork)
+    peer.await_messages(1)
+    first.crash()
+    run(text % False, "--finished-by", "answer")
+    assert peer.await_messages(2) == [b"SIP/2.0 486 Busy" + head % fork for fork in (b"mobile", b"desk")]
+    assert aside.in_doubt() == []
 
 
 def test_a_request_that_a_dead_process_may_have_had_is_withdrawn_when_another_finishes_it(run, peer, port, aside):

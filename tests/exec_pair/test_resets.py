@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import hitless
 import pytest
 from aside import Aside
-from lab import Peer, Program, eventually
+from lab import BY_CALL, Peer, Program, eventually
 from test_reads import ASP_UP, ASP_UP_ACK
 from test_replays import diameter
 
@@ -102,6 +102,20 @@ def test_a_successor_reads_nothing_about_a_ue_from_before_its_reset(
     second.stop()
     assert "messages_voided=4" in second.log()
     assert not peer.of(hitless.Down) and aside.payloads() == []
+
+
+@pytest.mark.parametrize("contract", [(), BY_CALL], ids=["none", "call"])
+def test_a_read_that_is_about_no_ue_is_in_doubt_and_a_void_one_is_retained(
+    run: Run, peer: Peer, port: int, aside: Aside, contract: tuple[str, ...]
+) -> None:
+    node, warning = Node(run, peer, port, NGAP, *contract), pdu(0, 51, (95, b"flood"))
+    node.send(NGAP.about(1))
+    reads_through(node.first, NGAP.about(1))
+    node.send(warning)
+    reads_through(node.first, warning)
+    node.first.crash()
+    assert aside.in_doubt() == [warning]
+    assert NGAP.about(1) in aside.retained()
 
 
 def test_a_succession_during_a_reset_waits_for_its_own_acknowledgement(run: Run, peer: Peer, port: int) -> None:

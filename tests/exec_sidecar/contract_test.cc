@@ -58,6 +58,18 @@ TEST(ContractTest, OnlyAFinalResponseFinishesASipRequest) {
   EXPECT_TRUE(Contract{By::kAnswer}.TermsOfRead(Protocol::kNone, 1, invite, 5).may_repeat);
 }
 
+TEST(ContractTest, ASipResponseFinishesOnlyTheForkWithItsTopBranch) {
+  const ByteView fork = AsBytes(
+      "INVITE sip:a@b SIP/2.0\r\nv: SIP/2.0/SCTP s\r\n ;Branch = z9.1, SIP/2.0/UDP u;branch=z9\r\n"
+      "i: 7@b\r\nCSeq: 1 INVITE\r\n\r\n");
+  const auto finishes = [&](const std::string& via) {
+    const std::string rest = "\r\nVia: SIP/2.0/UDP u;branch=z9\r\ni: 7@b\r\nCSeq: 1 INVITE\r\n\r\n";
+    return Finishes({}, Protocol::kNone, fork, AsBytes("SIP/2.0 486 Busy\r\nVia: " + via + rest));
+  };
+  EXPECT_TRUE(finishes("SIP/2.0/SCTP s;received=192.0.2.1;branch=z9.1;rport=5060"));
+  EXPECT_FALSE(finishes("SIP/2.0/SCTP s;branch=z9.2"));
+}
+
 TEST(ContractTest, ASipAckAwaitsNoAnswer) {
   const ByteView ack = AsBytes("ACK sip:a@b SIP/2.0\r\nCall-ID: 7@b\r\nCSeq: 1 ACK\r\n\r\n");
   const Contract::Terms terms = Contract{By::kAnswer}.TermsOfRead(Protocol::kNone, 1, ack, 5);

@@ -1,5 +1,7 @@
 # `hitless exec`: retained reads were evicted at the bound
 
+Replaced: [a ring](ring-of-copies.md) now decides which copies stay.
+
 **Decision.** No copy goes for want of room. The oldest move from the pair's state to files on both machines. When no disk takes them, the program is not fed.
 
 **Found by** the author of [the retained reads](bug-exec-inference-destroys.md). Two ends of a program at the rated load filled their room, and a message that the first had still held was then lost.

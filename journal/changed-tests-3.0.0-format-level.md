@@ -19,3 +19,6 @@
 | `sctp/peers_test.cc`, `OneThatVersion1NoLongerLists…` | What a primary of 1.0.0 does not list counts as lifted. | Deleted with that rule. |
 | `host/block_note_test.cc`, `CountsOnlyUntilVersionOne…` | A note is emptied if 1.0.0 has run since, and then takes nothing from an old WAL. | 2.0.1 does the first. The second is demanded of the note that it leaves. |
 | `sctp/path_mtu_test.cc`, `FragmentsStayAsTheyAreBeside…` | No smaller fragments are recorded beside 1.0.0. | Deleted with that switch. |
+| `node/moving_log_test.cc`, `HangsUpFirstBesideAPrimaryThatKnowsNothingOfMoves` | Beside a primary of 2.0.0 the standby hangs up before it moves. | Deleted. Every primary now knows moves, which the other cases demand. |
+| `operations/test_upgrades.py`, the first case | Its application had this version's library. | It has the last release's. |
+| `mutants/node.toml` | One pattern named a deleted condition. | It plants the same bug. |

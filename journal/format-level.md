@@ -27,3 +27,13 @@ Versions 2.0.0 and 2.0.1 both state level 2. `Mate::format` tells them apart by 
 ## What went wrong
 
 The level was first restated in a field at the end of the snapshot. That one byte changed how the simulator cuts a stream, and redrew a known bug's seed even at the old level. As a fact of its own, it leaves the log of the old level exactly as it was.
+
+## Runs
+
+All began on 8d79fdb8, on a machine that others used too.
+
+| run | result |
+| --- | --- |
+| `hitless-drill --upgrade-from`, at the rated load for 60 s | 3.6 million messages, none lost. The switchovers took 57 to 63 ms, and the worst stall was 804 ms. |
+| `tests/promises`: `upgrade`, `upgrade-block`, `upgrade-resume` | All passed, with 22 faults. |
+| Its `hitless exec` on new gateways, at 10,000 messages/s, with 5 kills, 5 restarts and 2 power cuts | None of 129,783 was lost, repeated or missing from the copies. |

@@ -109,7 +109,7 @@ struct Seated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.seat, self.instance); }
 };
 
-// Begins a generation in which only this seat is empty, and is that worker's. Version 1 cannot read it.
+// Begins a generation in which only this seat is empty, and is that worker's.
 struct SeatPassed {
   static constexpr uint8_t kType = 94;
   std::string application;
@@ -122,7 +122,7 @@ struct Offered {
   static constexpr uint8_t kType = 65;
   std::string application;
   DeliveryNumber through;
-  std::optional<Doubt> doubt;  // if that changes. Versions up to 2.0.0 pass over it.
+  std::optional<Doubt> doubt;  // if that changes.
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, Appended(self.doubt)); }
 };
 
@@ -170,7 +170,7 @@ struct OrderAnswered {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.answered); }
 };
 
-// A message that was set aside waits for the application again. A mate of version 1 cannot read this.
+// A message that was set aside waits for the application again.
 struct FedBack {
   static constexpr uint8_t kType = 95;
   std::string application;
@@ -178,8 +178,7 @@ struct FedBack {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.received); }
 };
 
-// Some deliveries that have not been offered move forward, and those that they pass move back. Version 1 cannot read
-// it.
+// Some deliveries that have not been offered move forward, and those that they pass move back.
 struct Overtaken {
   static constexpr uint8_t kType = 120;
   std::string application;
@@ -235,8 +234,6 @@ class Recorder {
   virtual size_t unreplicated_commits() const { return 0; }
   // No fact of a later level may be recorded.
   virtual FormatLevel format() const { return kLatestFormat; }
-  // Whether every follower can read the facts that version 1 lacks.
-  virtual bool takes_new_facts() const { return true; }
   virtual uint64_t index() const { return 0; }  // in the log, of the latest fact
   virtual bool AreAllCopiesWholeThrough(uint64_t /*index*/) const { return true; }
 };

@@ -21,8 +21,6 @@ struct Context {
   // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
   // answer to a probe that left after the pause.
   bool ReadsWhatWaited() const { return watch.has_just_woken() && peers.proven_at < watch.pause_ended_at(); }
-  // Whether a mate has been heard that is recent enough to pair with.
-  bool MateIsCurrent() const { return mate.format() >= kOldestFormat; }
   size_t disk_size() const { return std::max(config.disk_size, wal_room); }  // It may have been enlarged.
 
   Config config;

@@ -48,8 +48,7 @@ struct Acknowledgement {
   static constexpr uint8_t kType = 3;
   Epoch epoch;
   replication::Position position;
-  bool on_disk = false;  // The follower's WAL is whole. No primary reads it.
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, Appended(self.on_disk)); }
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position); }
 };
 
 // A peer's packet that reached the follower.

@@ -24,8 +24,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   FormatLevel format() const override { return replica_.format; }
   // It does nothing if that level is in force already.
   void RaiseFormat(FormatLevel level);
-  bool takes_new_facts() const override { return takes_new_facts_; }
-  void AllowNewFacts(bool allowed) { takes_new_facts_ = allowed; }
   uint64_t index() const override { return latest_.value; }
   bool AreAllCopiesWholeThrough(uint64_t index) const override;
   void SetLacksWal(bool lacks) { lacks_wal_ = lacks; }  // The mate's may then be the only one, and still be filling.
@@ -74,7 +72,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   replication::LogIndex latest_;
   replication::LogIndex released_;
   bool turn_has_facts_ = false;
-  bool takes_new_facts_ = false;
   bool lacks_wal_ = false;
 };
 

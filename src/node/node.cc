@@ -245,7 +245,6 @@ Instant Node::Turn(Instant now) {
   if (ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
   if (primary()) {
     const bool has_mate = context_.mate.alive() || primary()->has_mate();
-    FollowMatesVersion();
     RaiseFormatOnceUpgraded();
     primary()->log().SetLacksWal(has_mate && context_.config.pair.wal_always && !wal());
     if (!stopping()) peer_counting_.Step(context_.watch.now(), primary()->log(), primary()->has_mate());
@@ -305,19 +304,18 @@ bool Node::StepMembership() {
   return role_changed;
 }
 
-void Node::FollowMatesVersion() {
-  const bool has_mate = context_.mate.alive() || primary()->has_mate();
-  primary()->log().AllowNewFacts(!has_mate || context_.MateIsCurrent());
-}
-
 // An upgrade is complete when the standby is in sync, and both machines are in service. A primary that is alone keeps
 // the level, since its mate may come back with the earlier version.
 void Node::RaiseFormatOnceUpgraded() {
-  if (in_maintenance_ || stopping()) return;
-  if (context_.config.pair.single) return primary()->log().RaiseFormat(context_.config.format);
   const pair::Mate& mate = context_.mate;
-  if (mate.IsAliveAs(context_.membership.standby_waited_for()) && !mate.node_status().in_maintenance)
-    primary()->log().RaiseFormat(std::min(context_.config.format, mate.format()));
+  const bool single = context_.config.pair.single;
+  const FormatLevel level = single ? context_.config.format : std::min(context_.config.format, mate.format());
+  if (level <= replica_->format || in_maintenance_ || stopping()) return;
+  if (!single && (!mate.IsAliveAs(context_.membership.standby_waited_for()) || mate.node_status().in_maintenance))
+    return;
+  primary()->log().RaiseFormat(level);
+  context_.environment.Write(Severity::kInfo, "format_raised",
+                             "The log now has this version's format, which no earlier version can follow.");
 }
 
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.

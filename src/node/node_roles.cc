@@ -91,7 +91,6 @@ void Node::BecomePrimary(Role former) {
     const pair::Mate& mate = context_.mate;
     primary()->log().RaiseFormat(mate.alive() ? std::min(former_format_, mate.format()) : former_format_);
   }
-  FollowMatesVersion();
   server_.Serve(context_.watch.now(), primary()->service());
 }
 

@@ -314,11 +314,8 @@ Instant Standby::EndTurn() {
 void Standby::Acknowledge() {
   if (!session_ || !context_.link.IsOpen(session_->connection) || handed_over_) return;
   if (const auto report = disk_.PollReport()) context_.link.Send(session_->connection, *report);
-  const bool on_disk = local_.wal() && local_.wal()->is_whole();
-  if (applied_ == acknowledged_ && on_disk == said_on_disk_) return;
-  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, applied_, on_disk});
-  acknowledged_ = applied_;
-  said_on_disk_ = on_disk;
+  if (std::exchange(acknowledged_, applied_) != applied_)
+    context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, applied_});
 }
 
 // A piece that is lost with its connection only means that those payloads are sent again.

@@ -113,7 +113,6 @@ class Standby {
   bool handed_over_ = false;
   std::optional<Unreplicated> unreplicated_;
   FollowerDisk disk_{context_, local_};
-  bool said_on_disk_ = false;
 
   EarlierCopies earlier_;
   Inventory inventory_{earlier_};

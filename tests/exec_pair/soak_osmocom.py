@@ -39,7 +39,7 @@ def script(folder, program, configuration):
 def start_node(lab, folder, application, program, configuration):
     """It runs at the peers' gateway, so the kernel needs no SCTP."""
     (folder / f"{program}.cfg").write_text(configuration)
-    options = ["-a", application, "-g", lab.endpoint("p"), "--aside", folder / f"{program}.sqlite"]
+    options = ["-a", application, "--pair", "peer", "-g", lab.endpoint("p"), "--aside", folder / f"{program}.sqlite"]
     return Program(script(folder, program, f"{program}.cfg"), 0, options, folder / program)
 
 

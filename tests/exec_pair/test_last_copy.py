@@ -44,7 +44,7 @@ def gateway(lab, single, monkeypatch):
     """One of its own, in place of the pair that the other tests share."""
     monkeypatch.setattr(the_lab, "SERVICE", [ADDRESS])
     start_afresh(lab)  # so that it counts messages from zero
-    return ["-g", single]
+    return ["--pair", "peer", "-g", single]
 
 
 def start_afresh(lab):

@@ -147,7 +147,7 @@ def test_links_that_were_dialled_at_different_addresses_of_one_peer_are_kept(lab
 
     def start_beside(who, order):
         connect = f"links = {{}}\nfor number in {order}: PEER = {SERVICE}[number], PORT; links[number] = link(number)"
-        options = ["-a", name, "-g", lab.endpoint("p"), "--aside", tmp_path / "aside"]
+        options = ["-a", name, "--pair", "peer", "-g", lab.endpoint("p"), "--aside", tmp_path / "aside"]
         return Program(LINKS.format(who=who, connect=connect, bound=()), port, options, tmp_path / who)
 
     with peer.client:

@@ -63,25 +63,6 @@ TEST_F(MovingLog, GoesOnThoughAcknowledgementsHaveOvertakenItsHello) {
   EXPECT_EQ(overtaken, 1);
 }
 
-TEST_F(MovingLog, HangsUpFirstBesideAPrimaryThatKnowsNothingOfMoves) {
-  pair_.on_heartbeat = [](Bytes& bytes) {
-    ByteView rest = bytes;
-    auto heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
-    heartbeat.node_status.fitness.applications.roster = 0;
-    bytes.clear();
-    AppendRecord(bytes, heartbeat);
-  };
-  std::vector<bool> moves;
-  pair_.on_link = [&](Bytes& bytes) {
-    ByteView rest = bytes;
-    const auto raw = TakeRecord(rest);
-    if (const auto hello = raw ? DecodeRecordAs<link::Hello>(*raw) : std::nullopt) moves.push_back(hello->moves);
-  };
-  pair_.RunFor(3s);
-  EXPECT_EQ(moves, std::vector{false});
-  EXPECT_EQ(node(Side::kA).status().log_network, pair::Network::kLink);
-}
-
 // Batches, acknowledgements and relayed packets are all on their way over the old connection when it is closed.
 TEST_F(MovingLog, LosesAndRepeatsNothingThatWasOnItsWay) {
   const uint32_t tag = pair_.Open(Side::kA).value_or(0);

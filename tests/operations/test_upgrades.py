@@ -57,7 +57,8 @@ def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier)
     spool = _leave_spool(site.a)
     router = add_router(site)
     operator = Operator(site, earlier, router)
-    site.start_application("live", "site/application/echo.key")
+    echo = Path(earlier).with_name("hitless-echo")  # with the library of that release
+    site.office.start(echo, "live", "site/application/echo.key", "203.0.113.1:7411", "203.0.113.2:7411")
     calls = FarPeer(site, router, "usrsctp", seconds=SECONDS, rate=RATE, links=200)
     ends_at = time.monotonic() + SECONDS
     calls.await_echoes(RATE)

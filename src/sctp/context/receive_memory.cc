@@ -93,7 +93,7 @@ bool ReceiveMemory::HasRoomForLastProbes(const Tcb& tcb) const {
   return has_room(OfNode(), store_.associations()) && has_room(OfPeer(tcb), tcb.account->associations);
 }
 
-// A successor of d15bcc54 is not told that a limit has fallen. But no peer can put so much beyond one that is in force.
+// A node may not have been told that a limit has fallen. But no peer can put so much beyond one that is in force.
 void ReceiveMemory::Review(const Tcb& tcb, bool has_new_limits) {
   const auto exceeds = [](const Budget& budget, bool lowered) {
     return lowered ? budget.inbound > budget.size : budget.unread > budget.size + 2 * budget.half_reserve();

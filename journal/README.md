@@ -1,9 +1,34 @@
 # Journal
 
-There is one entry for each decision. It begins with the decision in three sentences, and goes on to the problem, what was tried, the numbers, and what we guessed wrong. The most important
-come first. Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
+There is one entry for each decision. It begins with the decision in three sentences, and goes on to the problem, what was tried, the numbers, and what we guessed wrong.
+Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
 Entries before [shards](shards.md) say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
 The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
+
+## The designs of 3.0.0
+
+- [seal](seal.md): A spool is offered only once no machine can have a later copy.
+- [proof-only](proof-only.md): Nothing resumes without proof, so a boot of both machines restarts the associations.
+- [wal-manifest](wal-manifest.md): How a missing file of the WAL is noticed.
+- [library-doubts](library-doubts.md): The library waits for a gateway's word after a silence, and for the record of a release.
+- [exec-receipts](exec-receipts.md): `hitless exec` finishes a message only on a receipt.
+- [ring-of-copies](ring-of-copies.md): The copies of reads are a ring that says what it covers.
+- [exec-reset](exec-reset.md): A successor tells its peers that its state is gone.
+- [absent-applications](absent-applications.md): The peers of an application that is gone are told.
+- [verdict-in-every-form](verdict-in-every-form.md): `protected` and the exit status follow the verdict.
+- [adopted-address-is-tried](adopted-address-is-tried.md): Each machine tries the address that it would adopt.
+- [format-level](format-level.md): One format level, in place of guesses at a mate's version.
+- [firewalls](firewalls.md): Rules that a firewall's reload cannot remove.
+- [logins](logins.md): A fleet's logins to etcd drain by themselves.
+- [shipped-settings](shipped-settings.md): Most tests run with the settings that ship.
+- [exec-log](exec-log.md): No log blocks `hitless exec`.
+- [exec-sequence-numbers](exec-sequence-numbers.md): Stream sequence numbers go on for a successor.
+- [notices-that-came-twice](notices-that-came-twice.md): Failure notices that came twice, or for a send that arrived.
+- [bug-trials-with-thousands-of-peers](bug-trials-with-thousands-of-peers.md): Why a short cut cost a minute of protection.
+
+## Earlier decisions
+
+An entry that a later design has replaced says so in its first lines.
 
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.

@@ -8,7 +8,8 @@ void AbsenceClocks::Count(const std::set<std::string>& unheard, Duration step) {
   std::erase_if(unheard_for_, [&](const auto& clock) { return !unheard.contains(clock.first); });
   sctp::Absences absences;
   for (const std::string& application : unheard) {
-    const Duration unheard_for = unheard_for_[application] += step;
+    const auto [clock, is_new] = unheard_for_.try_emplace(application);
+    const Duration unheard_for = clock->second += is_new ? 0s : step;  // It may have been there for most of that step.
     const std::optional<sctp::Absence> absence = Judge(application, unheard_for);
     if (!absence) continue;
     absences.emplace(application, *absence);

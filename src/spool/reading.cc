@@ -90,6 +90,7 @@ void Reading::BeginMerge(const Selection& selection, RequestNumber accepted) {
     opened_.unreleased.sends += count.sends;
   }
   for (const Spool* spool : selection.superseded) superseded_.push_back(DigestOf(Mark::kRead, spool->id()));
+  for (const SpoolId id : selection.replaced) superseded_.push_back(DigestOf(Mark::kRead, id));
   const Origin* const origin = selection.FinalCommits();
   if (origin == nullptr) return;
   committed_messages_.messages = origin->last_committed.messages;

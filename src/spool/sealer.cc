@@ -152,13 +152,26 @@ std::vector<SpoolDigest> Sealer::MarksToGiveUp(const View& view, const MachineId
   return marks;
 }
 
+std::vector<SpoolId> Sealer::MissingOf(const Seal::Share& share) const {
+  std::vector<SpoolId> missing;
+  std::ranges::copy_if(std::span(share.spools).first(share.read), std::back_inserter(missing),
+                       [&](SpoolId id) { return collection_.Find(id) == nullptr; });
+  return missing;
+}
+
+// A spool may be sealed before it is on a disk. If its node then fails, the WAL is spooled again, under another id.
 std::vector<const Spool*> Sealer::SpoolsOf(const std::string& application, const Lineage& lineage) const {
   const Seal* const seal = disposal_.releases().seals().Find(lineage);
+  const Seal::Share* const share = seal != nullptr ? seal->Find(application) : nullptr;
+  const bool misses_some = share != nullptr && !MissingOf(*share).empty();
+  const auto counts = [&](const Index& index) {
+    return seal == nullptr || IsPartOf(*seal, index.label) ||
+           (misses_some && (!seal->has_given_up || index.stamp() <= share->reach));
+  };
   Copies spools;
   for (const auto& [id, spool] : collection_.spools()) {
     const Label& label = spool.index.label;
-    if (!spool.is_finished && label.application == application && label.lineage == lineage &&
-        (seal == nullptr || IsPartOf(*seal, label)))
+    if (!spool.is_finished && label.application == application && label.lineage == lineage && counts(spool.index))
       spools.push_back(&spool);
   }
   return spools;
@@ -172,7 +185,8 @@ Selection Sealer::Select(const std::string& application, const Lineage& lineage)
   const Seal::Share* const share = seal != nullptr ? seal->Find(application) : nullptr;
   if (share == nullptr || std::ranges::count(share->spools, IdOfNotice(application, lineage)) > 0) return all;
   std::erase_if(spools, [](const Spool* spool) { return IsNotice(spool->index.label); });
-  const Selection without_notice(spools);
+  Selection without_notice(spools);
+  without_notice.replaced = MissingOf(*share);
   return Lacks(without_notice, *share) ? all : without_notice;
 }
 
@@ -277,8 +291,8 @@ void Sealer::Tend(const Seal& seal, Round& round) {
 
 // A file may have been lost or damaged since the seal, or be on a machine that has failed since.
 void Sealer::Tend(const Seal::Share& share, const Lineage& lineage, Round& round) {
-  const bool lacks = Lacks(Select(share.application, lineage), share);
   const SpoolId notice = IdOfNotice(share.application, lineage);
+  const bool lacks = std::ranges::count(share.spools, notice) > 0 || Lacks(Select(share.application, lineage), share);
   if (lacks && collection_.Find(notice) == nullptr && !WasRead(share.application, lineage, notice)) {
     if (Await(AnyHolderOf(lineage, round.view.custody, /*is_sealed=*/true), lineage, round)) {
       round.held_up.insert(share.application);

@@ -39,8 +39,9 @@ class Sealer {
     std::set<std::string> held_up;  // applications whose next spool is not ready
   };
 
-  // Those that its seal names, if it has one.
+  // Those that its seal names, if it has one. If one of those is missing, also the copies that can make up for it.
   std::vector<const Spool*> SpoolsOf(const std::string& application, const Lineage& lineage) const;
+  std::vector<SpoolId> MissingOf(const mailbox::Seal::Share& share) const;
   std::vector<Lineage> Unreleased(const View& view) const;
   void TryToSeal(const Lineage& lineage, Round& round);
   void Tend(const mailbox::Seal& seal, Round& round);

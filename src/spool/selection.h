@@ -24,6 +24,7 @@ struct Selection {
   const Spool* whole = nullptr;          // the latest of that kind, which is among the given ones
   LogStamp reach;                        // of the given ones
   bool is_damaged = false;               // Something that one of them had, or should have, is in none.
+  std::vector<SpoolId> replaced;         // files that are missing, and for which these make up
 };
 
 // An empty one if it cannot be read.

@@ -1,4 +1,5 @@
 // When an ended lineage's spools are offered, and which of them.
+#include "spool/notices.h"
 #include "spools.h"
 
 namespace hitless::mailbox::testing {
@@ -218,6 +219,41 @@ TEST_F(Sealing, FileThatGoesMissingAfterTheSealWaitsForItsOtherCopy) {
   Run(2s);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
   EXPECT_THAT(Read(), Contains("two"));
+}
+
+TEST_F(Sealing, SpoolThatWasSealedInMemoryIsMadeAgainFromTheWalAndRead) {
+  SetRoll({.lineage = kFirst, .reached = {{1}, 15}, .last = {kB}});
+  latest = Named(latest, {kB});
+  b().folder.full = true;
+  SpoolHere(latest, 20);
+  ASSERT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  const SpoolId sealed = b().spools().front().id;
+  const std::optional<Roll> roll = b().roll;
+  const Bytes log(b().replicated().begin(), b().replicated().end());
+  Reboot(1);
+  b().roll = roll;
+  SpoolHere(latest, 20);
+  ASSERT_NE(b().spools().front().id, sealed);
+  b().Serve(now, kSecond, epoch = epoch.next(), log);
+  Run(2s);
+  Succeed();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), Contains("two"));
+  Release();
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+TEST_F(Sealing, ShortfallIsToldThoughItsNoticeIsLost) {
+  SetRoll({.lineage = kFirst, .reached = {{1}, 30}, .last = {kB}});
+  SpoolHere(Named(latest, {kB}), 20);
+  sim::SpoolFolder folder = b().folder;
+  const SpoolId notice = spool::IdOfNotice(b().spools().front().application, kFirst);
+  ASSERT_EQ(folder.files.erase(spool::FileName(notice)), 1U);
+  RestartPrimaryKeepingRoll(folder);
+  Succeed();
+  EXPECT_THAT(application->Receive(), ElementsAre(EndsWith("damaged")));
 }
 
 TEST_F(Sealing, FileThatGoesMissingEverywhereIsDamagedAndTheOlderCopyFillsIn) {

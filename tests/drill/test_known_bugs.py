@@ -87,7 +87,8 @@ def test_drill_bears_slow_syncs(workload, disk, runs, tmp_path):
 
 def simulate(kind, seed):
     simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
-    check([simulator, "--class", kind, "--seed", str(seed), "--seeds", "1"])
+    as_it_was_found = "--settings", "varied", "--mid-upgrade"
+    check([simulator, "--class", kind, *as_it_was_found, "--seed", str(seed), "--seeds", "1"])
 
 
 @pytest.mark.parametrize("seed", [mended(3978)])

@@ -260,7 +260,7 @@ TEST_F(BesideAStuckPeer, DeadlyMessageIsSetAside) {
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
-// The gateway cannot tell these kills from a message that kills after 3 s. So it only calls that one suspect.
+// The gateway does not tell these kills from a message that kills after 3 s. So it only calls that one suspect.
 TEST_F(BesideAStuckPeer, OutsideKillsMakeAMessageOnlySuspectAndLoseNone) {
   a().replica->Arrive(even, "put by");
   a().replica->Arrive(odd, "bad");
@@ -274,6 +274,15 @@ TEST_F(BesideAStuckPeer, OutsideKillsMakeAMessageOnlySuspectAndLoseNone) {
   Run(1s);
   for (const std::string& line : survivor.Drain()) kept.push_back(line);
   EXPECT_THAT(kept, ::testing::Contains(::testing::StartsWith("put by")).Times(1));
+}
+
+// These kills go on while a message is withheld, so a trial without it would clear it.
+// Fails with: an innocent message is set aside
+TEST_F(BesideAStuckPeer, KnownBugKillsAtAFixedIntervalSetNoInnocentMessageAside) {
+  a().replica->Arrive(even, "put by");
+  a().replica->Arrive(odd, "bad");
+  for (int count = 0; count < 12; ++count) Live(3s);
+  EXPECT_THAT(SetAside(), ElementsAre("bad")) << "an innocent message is set aside";
 }
 
 TEST_F(BesideAStuckPeer, DeadlyMessageAmongAThousandThatArePutByTakesFewCrashes) {

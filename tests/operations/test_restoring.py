@@ -42,6 +42,26 @@ def _drop_one_between_two_failures(operator, kept):
     assert {each["name"] for each in _export(operator)} == kept, "a dropped message is back"
 
 
+@pytest.mark.xfail(shows="a consumed message is back")
+def test_an_older_copy_exports_no_message_that_was_consumed(make_site):
+    site = make_site()
+    operator = Operator(site)
+    operator.run("switchover", "--to", "a")
+    operator.await_protection()
+    operator.make_wait("consumed")
+    _lose_standby(operator)
+    reader = site.office.start("hitless-echo", "echo", "site/application/echo.key", "203.0.113.1:7411")
+    eventually(lambda: not operator.messages("--waiting"), 40)
+    reader.kill()
+    operator.make_wait("unread")
+    operator.cut_power("a")
+    operator.boot("a", "b")
+    operator.await_protection()
+    exported = {base64.b64decode(each["payload"]) for each in _export(operator) if "payload" in each}
+    assert b"unread" in exported
+    assert b"consumed" not in exported, "a consumed message is back"
+
+
 def test_a_late_copy_exports_no_message_that_was_released(make_site):
     site = make_site(settings="cold_start_after_ms = 3000")
     operator = Operator(site)

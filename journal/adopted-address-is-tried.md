@@ -23,6 +23,10 @@ A trial for each new peer would be one a second on a radio network. But a routin
 
 A trial that fails drops the packets for that address for about 0.4 s. So trials that nobody has asked for come after 3.5 s, and twice as late each time.
 
+## Loss is no failure
+
+A way first failed if its own address had three answers and the mate's none. With the peers' host overloaded at 30,000 messages/s, one trial in eight then failed on a sound site. It now takes twenty answers, which equal loss gives once in a million times. A trial that gets some, but fewer, leaves the check untested.
+
 ## What is left
 
 - A hook's move may take seconds, so nothing is tried where one moves the addresses. Such a pair has the caveat `adoption-untested` while it has peers.

@@ -13,11 +13,14 @@ constexpr Duration kAdoptionProofLasts = kBetweenAdoptionTrials + 30s;
 constexpr Duration kLeastPauseOfTrials = 3500ms;
 constexpr Duration kBetweenLooksAtWays = 100ms;
 constexpr Duration kBetweenQuestions = 4ms;
-constexpr Duration kAskAgainAfter = 16ms;
+constexpr Duration kAskAgainAfter = 8ms;
 constexpr Duration kPatienceAfterMove = 100ms;
 constexpr size_t kQuestionsPerStep = 64;
 constexpr size_t kMostOpenQuestions = 256;
-constexpr int kAnswersOfLivePeer = 3;
+// If both addresses lose alike, however much, one gets so many answers before the other has any once in a million
+// times.
+constexpr int kAnswersToConvict = 20;
+constexpr Duration kTimeToGatherAnswers = 600ms;  // beyond the patience
 
 bool TakesBothAddresses(const PeerTable::Peer& peer) { return peer.is_required && !peer.unheard; }
 
@@ -92,7 +95,7 @@ void AdoptionCheck::Begin(State state) {
 
 void AdoptionCheck::Continue(const sctp::Store& store, Duration round_trip) {
   const AwakeTime now = context_.watch.awake();
-  if (questions_.empty() && unasked_.empty()) return End(/*has_failed=*/false);
+  if (questions_.empty() && unasked_.empty()) return End(Evidence::kSound);
   if (now < stepped_at_ + kBetweenQuestions) return;
   stepped_at_ = now;
   for (size_t left = kQuestionsPerStep; left > 0 && !unasked_.empty() && questions_.size() < kMostOpenQuestions;
@@ -104,8 +107,10 @@ void AdoptionCheck::Continue(const sctp::Store& store, Duration round_trip) {
   size_t left = kQuestionsPerStep;
   for (auto next = questions_.begin(); next != questions_.end();) {
     auto& [key, question] = *next;
-    bool is_open = now < question.first_asked_at + patience;
-    if (!is_open && question.answers_to_own_address >= kAnswersOfLivePeer) return End(/*has_failed=*/true);
+    const Duration overdue = now - (question.first_asked_at + patience);
+    if (overdue >= 0s && question.answers_to_own_address >= kAnswersToConvict) return End(Evidence::kFailed);
+    bool is_open = overdue < 0s || question.answers_to_own_address > 0;
+    if (is_open && overdue >= kTimeToGatherAnswers) return End(Evidence::kDoubted);
     if (is_open && left > 0 && now >= question.asked_at + kAskAgainAfter) {
       --left;
       is_open = Ask(store, key, /*from_both=*/std::exchange(question.asked_at, now) != kLongAgoAwake);
@@ -121,16 +126,18 @@ bool AdoptionCheck::Ask(const sctp::Store& store, const WayKey& key, bool from_b
   const sctp::Tcb* const tcb = FindEstablished(store, peer->second.association, peer->second.name);
   if (tcb == nullptr) return false;
   const auto ask_as = [&](Side side) {
-    bool has_route = false;
+    bool has_asked = false;
     for (const sctp::Route& route : sctp::RoutesToProbe(context_.config.sctp, side, *tcb)) {
       if (route.remote != key.second) continue;
-      has_route = true;
+      has_asked = true;
       prober_.Ask(store, *tcb, route, context_.watch.now(), /*full_size=*/false);
     }
-    return has_route;
+    return has_asked;
   };
-  if (from_both) ask_as(context_.config.pair.side);
-  return ask_as(Other(context_.config.pair.side));
+  // A full queue on the way drops the second of the two, and that must not count against the mate's address.
+  const bool has_route = ask_as(Other(context_.config.pair.side));
+  if (has_route && from_both) ask_as(context_.config.pair.side);
+  return has_route;
 }
 
 void AdoptionCheck::OnAnswer(const sctp::Prober::Answer& answer, bool is_direct) {
@@ -146,17 +153,18 @@ void AdoptionCheck::OnAnswer(const sctp::Prober::Answer& answer, bool is_direct)
 }
 
 // Trials that no operator has asked for grow rarer while they keep being needed.
-void AdoptionCheck::End(bool has_failed) {
+void AdoptionCheck::End(Evidence found) {
   const AwakeTime now = context_.watch.awake();
   if (state_ == State::kDryRun) {
-    if (has_failed) evidence_ = Evidence::kDoubted;
+    if (found == Evidence::kFailed) evidence_ = Evidence::kDoubted;
     return Abandon();
   }
-  const bool was_routine = !has_failed && was_answered_ && evidence_ == Evidence::kSound;
+  const bool has_passed = found == Evidence::kSound && was_answered_;
+  const bool was_routine = has_passed && evidence_ == Evidence::kSound;
   pause_ = was_routine ? kLeastPauseOfTrials : std::clamp(2 * pause_, kLeastPauseOfTrials, kBetweenAdoptionTrials);
   next_trial_at_ = now + pause_;
-  if (has_failed || was_answered_) evidence_ = has_failed ? Evidence::kFailed : Evidence::kSound;
-  if (!has_failed && was_answered_) proven_at_ = now;
+  evidence_ = has_passed ? Evidence::kSound : std::max(evidence_, found);
+  if (has_passed) proven_at_ = now;
   state_ = State::kIdle;
   Abandon();
 }

@@ -35,8 +35,8 @@ class AdoptionCheck {
 
  private:
   enum class State : uint8_t { kIdle, kDryRun, kAsking, kOnTrial };
-  enum class Evidence : uint8_t { kSound, kDoubted, kFailed };
-  using WayKey = std::pair<uint32_t, IpAddress>;  // a peer's key, and one of its addresses
+  enum class Evidence : uint8_t { kSound, kDoubted, kFailed };  // from better to worse
+  using WayKey = std::pair<uint32_t, IpAddress>;                // a peer's key, and one of its addresses
   struct Question {
     AwakeTime first_asked_at;
     AwakeTime asked_at = kLongAgoAwake;
@@ -49,7 +49,7 @@ class AdoptionCheck {
   void Begin(State state);
   void Continue(const sctp::Store& store, Duration round_trip);
   bool Ask(const sctp::Store& store, const WayKey& key, bool from_both);
-  void End(bool has_failed);
+  void End(Evidence found);
   void Abandon();
 
   const Context& context_;

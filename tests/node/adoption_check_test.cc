@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "probed_pair.h"
 
 namespace hitless::node {
@@ -125,6 +127,21 @@ TEST_P(MatesAddress, PeerThatGoesDuringATrialCountsAgainstNothing) {
   EXPECT_FALSE(Says("unprotected", 3s));
   EXPECT_EQ(site_.verdict().Word(), "protected");
   EXPECT_EQ(trials_[Index(GetParam())], 2);
+}
+
+// The peers' host is overloaded, and drops most of each burst of probes.
+TEST_P(MatesAddress, HeavyLossOfBothAddressesIsNoFailure) {
+  AddPeers(60);
+  site_.Run(5s);
+  std::minstd_rand random(60);
+  site_.is_answered = [&](const Probe& probe) {
+    return probe.is_full_size || probe.from != GetParam() || random() % 10 == 0;
+  };
+  for (int trial = 0; trial < 5; ++trial) {
+    site_.pair.AskForTrials(GetParam());
+    EXPECT_FALSE(site_.Ever([&] { return site_.verdict().Fails(GetParam(), Check::kAdoption); }, 2s));
+  }
+  EXPECT_GE(trials_[Index(GetParam())], 6);
 }
 
 TEST(MatesAddressUnasked, NewFaultShowsWithinTheStatedAge) {

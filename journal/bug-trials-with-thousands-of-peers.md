@@ -18,6 +18,8 @@ Only the last was built. These are single runs on real gateways, on four cores o
 | 4 | not measured | 5.9 s |
 | 256 and 2,048 | 14 to 55 s in seven runs | 4.5 and 4.9 s |
 
+**A wrong guess.** The standby first preferred the peers for which its own table blamed it. The primary pairs the rounds differently and blamed it for a few more, which then waited for chance again. It now prefers every peer whose last round failed.
+
 **What is left.** Up to 3.5 s pass before the next trial, and the other peers then take up to 2.3 s to be probed again.
 
 **Test.** `ThousandsOfPeers.*`.

@@ -251,11 +251,7 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
   const Duration since = context_.watch.AwakeSince(peer.probed_at), period = 1s * table_.slowdown();
   const auto period_of = [&](AwakeTime time) { return (time.time_since_epoch() + key * 1us) / period; };
   if (since < kLeastPause) return false;
-  // A standby that misses some peers has its address only for a short trial, and must not spend that on the others.
-  const bool is_on_trial = table_.peers.size() > kPeersPerTrial &&
-                           table_.found().machines[Index(self())].misses_peers &&
-                           context_.watch.AwakeSince(silenced_at_) < kMissedPeersGoFirstFor;
-  if (is_on_trial && context_.watch.AwakeSince(peer.blamed_at) > kMissedPeersGoFirstFor) return false;
+  if (MustWaitForMissedPeers(peer)) return false;
   if (period_of(context_.watch.awake()) != period_of(peer.probed_at)) return true;
   if (peer.pause && since + kBetweenSteps / 2 >= *peer.pause) return true;
   if (context_.steering.loan().draws() && peer.Shuns(self()) &&
@@ -270,6 +266,17 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
   if (last == nullptr) return FindEstablished(store, peer.association, peer.name) != nullptr;
   return CountTestedPaths(*last) > peer.tested_paths ||
          (peer.any.rows[0].tally.was_excused() && state_ == State::kProbing);
+}
+
+// A standby that misses some peers has its address only for a short trial, and must not spend that on the others. It
+// goes by what has failed, since the primary may blame it for more than its own table does.
+bool PeerProbes::MustWaitForMissedPeers(const Peer& peer) const {
+  if (table_.peers.size() <= kPeersPerTrial || context_.watch.AwakeSince(silenced_at_) >= kMissedPeersGoFirstFor)
+    return false;
+  const PeerTable::Survey::OfMachine& machine = table_.found().machines[Index(self())];
+  if (context_.verdict.ReachesAllPeers(self()) || (machine.silent.empty() && !machine.misses_peers)) return false;
+  const auto has_failed = [&](const Way& way) { return way.rows[0].failures(self()) > 0; };
+  return !has_failed(peer.any) && std::ranges::none_of(peer.ways, has_failed);
 }
 
 bool PeerProbes::SeeksWall(const Peer& peer) const {

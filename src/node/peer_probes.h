@@ -52,6 +52,7 @@ class PeerProbes {
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
   void WalkOn(const sctp::Store& store);
   bool IsDue(const sctp::Store& store, uint32_t key, const Peer& peer) const;
+  bool MustWaitForMissedPeers(const Peer& peer) const;
   bool SeeksWall(const Peer& peer) const;
   Peer* NextInTurn(const sctp::Store& store, uint32_t& last);
   void AskAnybody(const sctp::Store& store);

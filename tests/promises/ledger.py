@@ -132,7 +132,7 @@ class Ledger:
         (_, self.out_on_wire), (self.in_sacked, self.out_sacked) = wire(f"{folder}/wire.rec")
         self.sent_in, self.got_out, self.down_at_peer = {}, collections.defaultdict(list), set()
         self.reads, self.sends, self.notices = collections.defaultdict(list), {}, collections.defaultdict(list)
-        self.open_dials = {}
+        self.open_dials, self.down_at_application = {}, {}
         self.tenures, self.checkpoints = {}, []  # A checkpoint is the record that shows it, and who was shown.
         for name in sorted(os.listdir(folder)):
             if name.endswith(".rec") and name.startswith("peer"):
@@ -161,6 +161,8 @@ class Ledger:
         for r, following in zip(in_order(records), [*records[1:], None]):
             if tenure and r.type in (UP, INHERITED, DOWN) and 0 < r.conn & 0xFFFF < CHURN_PORTS:
                 tenure.stamps = r.type != DOWN and tenure.stamps is not False
+            if r.type == DOWN and r.conn:
+                self.down_at_application[r.conn] = r
             if r.type == RESUMED:
                 tenure, uncommitted = self.tenures.setdefault(r.len, Tenure(process, r)), []
             if r.type in (RESUMED, INHERITED, SPOOLED):
@@ -206,6 +208,8 @@ class Ledger:
         self.judge_outbound()
         for dial in self.open_dials.values():
             self.find("open_dial", dial)
+        for conn in self.down_at_application.keys() - self.down_at_peer - self.open_dials.keys():
+            self.find("open_at_the_peer", self.down_at_application[conn])
 
     def judge_lost_checkpoints(self):
         """Each accepted checkpoint must reach somebody, live or in a spool, unless its process has kept it."""

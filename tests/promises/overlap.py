@@ -22,7 +22,7 @@ import rig
 import run
 from faults.storm import OverlappingSteps, Storm
 from rig import now
-from scenarios import common, shards
+from scenarios import common, sealing, shards
 
 # What the ledger finds while messages are still on their way.
 MISSING = {
@@ -31,6 +31,7 @@ MISSING = {
     "out_accepted_vanished",
     "open_in_unsacked",
     "open_dial",
+    "open_at_the_peer",
     "checkpoint_never_shown",
 }
 FAULTS = "off", "crash", "stop", "ask", "sever", "swap"
@@ -88,7 +89,7 @@ def strike(site, steps, args, flavour):
         if args.script:
             steps.do(*map(str.strip, args.script.split(";")))
         else:
-            Storm(steps, flavour).play(steps.rng.randint(8, 18))
+            Storm(steps, flavour, args.wipes).play(steps.rng.randint(8, 18))
             site.wait(site.whole, steps.rng.choice([0, 0, 12, 12, 12]))
         with open(f"{site.dir}/faults.jsonl", "a") as file:
             print(json.dumps(steps.entry | dict(end=now())), file=file)
@@ -164,9 +165,10 @@ def run_one(args, seed):
     inside = [*"unshare --pid --mount --net --fork --kill-child --mount-proc".split(), sys.executable, "-B"]
     inside += [os.path.abspath(__file__), args.product, args.out, "--inside", f"--seed={seed}"]
     inside += [f"--{key}={getattr(args, key)}" for key in ("storms", "script", "patience", "old")]
+    inside += ["--wipes"] * args.wipes
     finished = subprocess.call(inside + [f"--set={each}" for each in args.set], cwd=folder) == 0
     verdict = judge(args, scenario, folder) if finished else dict(failed=True, unfinished=True)
-    verdict |= dict(seed=seed, flavour=flavour, application=scenario.application, etcd=scenario.etcd)
+    verdict |= dict(name=args.name, seed=seed, flavour=flavour, application=scenario.application, etcd=scenario.etcd)
     with open(f"{folder}/verdict.json", "w") as file:
         json.dump(verdict, file)
     print(json.dumps({key: value for key, value in verdict.items() if value}), flush=True)
@@ -176,6 +178,18 @@ def run_one(args, seed):
         elif not verdict["failed"] and not args.script and entry.name.endswith((".rec", "watched.json")):
             os.remove(entry)
     return not verdict["failed"]
+
+
+def plan(args):
+    """The options and the seed of each run."""
+    if not args.sealing:
+        return [(args, seed) for seed in range(args.seed, args.seed + args.runs)]
+    runs = []
+    for name, script in sealing.SCRIPTS.items():
+        if script.fields != sealing.EARLIER_VERSION or args.old != args.product:
+            options = dict(name=name, script=script.steps, set=[*sealing.FIELDS, *script.fields, *args.set])
+            runs.append((argparse.Namespace(**vars(args) | options), args.seed + len(runs)))
+    return runs
 
 
 def main():
@@ -188,6 +202,9 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="runs side by side; allow a core for each")
     parser.add_argument("--storms", type=int, default=3, help="in each run")
     parser.add_argument("--script", default="", help='steps as in steps.txt, with ";" between them, in place of storms')
+    parser.add_argument("--sealing", action="store_true", help="play each script of scenarios/sealing.py instead")
+    parser.add_argument("--wipes", action="store_true", help="the storms also empty the arbiter's disk")
+    parser.set_defaults(name="")
     parser.add_argument("--patience", type=float, default=130, help="seconds; a peer's timers can take two minutes")
     parser.add_argument("--set", action="append", default=[], metavar="FIELD=VALUE", help="a field of Scenario")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
@@ -196,10 +213,11 @@ def main():
     if args.inside:
         return play(args)
     subprocess.run(["make", "-s", "-j4", "-C", run.HERE, f"PRODUCT={args.product}", f"BIN={args.out}/bin"], check=True)
+    runs = plan(args)
     with concurrent.futures.ThreadPoolExecutor(args.jobs) as pool:
-        passed = sum(pool.map(lambda seed: run_one(args, seed), range(args.seed, args.seed + args.runs)))
-    print(f"{passed} of {args.runs} passed")
-    sys.exit(passed < args.runs)
+        passed = sum(pool.map(lambda each: run_one(*each), runs))
+    print(f"{passed} of {len(runs)} passed")
+    sys.exit(passed < len(runs))
 
 
 if __name__ == "__main__":

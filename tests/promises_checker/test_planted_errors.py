@@ -422,3 +422,12 @@ def test_the_ledger_misses_the_end_of_a_dial(end, is_open):
     if end:
         run.add("peer", end)
     assert run.findings_of_the_ledger() == ({"open_dial"} if is_open else set())
+
+
+def test_the_ledger_misses_a_down_that_only_the_application_has_had():
+    run = Run()
+    run.resume("app")
+    run.add("app", DOWN, aux=6)
+    assert run.findings_of_the_ledger() == {"open_at_the_peer"}
+    run.add("peer", DOWN, aux=1)
+    assert run.findings_of_the_ledger() == set()

@@ -1,4 +1,4 @@
-"""Random faults that overlap. No disk is emptied or put back, so none of them excuses a loss or a repeat."""
+"""Random faults that overlap. No gateway's disk is emptied or put back, so none of them excuses a loss or a repeat."""
 
 import math
 import os
@@ -54,6 +54,25 @@ class OverlappingSteps(Faults):
         while now() < end and not any(change.search(log.read()) for log in logs):
             time.sleep(0.001)
 
+    def awaits(self, node, *machines):
+        """That primary names just these machines, and goes on waiting for them."""
+        is_named = lambda: sorted(self.site.status[node].get("spools_wait_for", ())) == list(machines)
+        time.sleep(0.2)  # until the status has caught up
+        self.wait_for(f"{node} to wait for {machines}", is_named, 30)
+        time.sleep(1)
+        self.wait_for(f"{node} to go on waiting", is_named, 1)
+
+    def drained(self, node):
+        """That primary waits for nobody, and its spools have been released."""
+        is_drained = lambda s: s.get("role") == "primary" and not s["spools"] and not s["spools_wait_for"]
+        time.sleep(1)  # until it has listed them
+        self.wait_for("the release", lambda: is_drained(self.site.status[node]), 30)
+
+    def wipe(self):
+        self.crash("arbiter")
+        self.site.replace_state("arbiter")
+        self.start("arbiter")
+
     def swap(self, node):
         self.commands.append(self.site.command(node, "switchover"))
 
@@ -74,9 +93,9 @@ class OverlappingSteps(Faults):
         super().off(*nodes)
         self.dark.update(nodes)
 
-    def on(self, node):
+    def on(self, node, state="keep"):
         self.dark.discard(node)
-        super().on(node)
+        super().on(node, state)
 
     def disk(self, node, how):
         if how == "emptied" and node in self.dark:
@@ -101,7 +120,8 @@ class Storm:
     With the flavour "spools" it strikes while a spool is made, copied, read and released. With "disks" it fills disks.
     """
 
-    def __init__(self, steps, flavour):
+    def __init__(self, steps, flavour, wipes=False):
+        self.wipes = wipes
         self.steps, self.site, self.rng, self.flavour = steps, steps.site, steps.rng, flavour
         self.cures, self.most = {}, self.rng.choice([2, 3, 3, 4, 5])
 
@@ -115,6 +135,10 @@ class Storm:
             self.steps.do("deafen", f"burst {self.spread(0.1, 4)} {self.rng.choice([250, 2000, 8000])}", "wait 0.3")
             self.cures["reader"] = "listen"
         for _ in range(length):
+            if self.wipes and self.rng.random() < 0.15 and "arbiter" not in self.cures:
+                self.steps.do("wipe")
+            if self.site.versions and self.rng.random() < 0.12:
+                self.steps.do(f"version {self.rng.choice(sorted(self.site.versions))} new")
             self.strike()
             if self.rng.random() < 0.3:
                 self.steps.do("news 2", f"wait {self.spread(0.0005, 0.05)}")

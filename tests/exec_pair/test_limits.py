@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from lab import eventually
+from lab import TIMEOUT_S, eventually
 from test_commits import ECHO, answers_of_a_successor
 from test_long_answers import SLOW_ANSWER
 
@@ -50,6 +50,21 @@ def test_without_a_contract_a_hole_in_a_long_signaling_answer_is_reported(run, p
     first.await_saying("sent", 10)
     first.stop()
     assert "If that was an answer, its end is lost" in first.log() and b"request" in aside.in_doubt()
+
+
+def test_without_a_contract_a_long_stall_hides_no_hole_in_an_answer_with_slow_parts(run, peer, port):
+    text = ECHO % "while True: ours.send(b'part'); select.select([ours], [], [], 0.25)"
+    first = run(text, "--finish-within", 4)
+    peer.send(peer.connect(port), b"request")
+    peer.await_messages(1)
+    first.terminate()
+    eventually(lambda: "Handing over" in first.log())
+    time.sleep(3.7)
+    first.send_signal(signal.SIGSTOP)
+    time.sleep(6)
+    first.send_signal(signal.SIGCONT)
+    first.wait(TIMEOUT_S)
+    assert "Shutting the association down" in first.log() or "If that was an answer, its end is lost" in first.log()
 
 
 @pytest.mark.parametrize("options", [[], ["--fence-every-send"]], ids=["default", "fenced"])

@@ -206,6 +206,23 @@ def test_reads_beyond_what_the_table_takes_are_set_aside_if_no_copies_are_kept(r
     assert {each[0] for each in aside.payloads() + on_file} == {each[0] for each in sent}
 
 
+@pytest.mark.parametrize("end", ["stop", "crash", "kill"])
+@pytest.mark.parametrize("contract", [BY_ECHO, BY_CALL], ids=["answer", "call"])
+def test_an_open_read_outlasts_its_association(run, peer, port, aside, contract, end):
+    text = """
+door = listening(); ours = door.accept()[0]
+while ours.recv(100): pass
+ours.close(); say("closed"); door.accept()
+"""
+    first, association = run(text, *contract, "--drain-for", 0.1), peer.connect(port)
+    peer.send(association, b"held")
+    peer.client.shutdown(association)
+    first.await_saying("closed")
+    getattr(first, end)()
+    run(text, *contract)
+    assert aside.await_payloads(1) == [b"held"]
+
+
 def test_each_fork_of_a_sip_request_is_answered_once(run, peer, port, aside):
     text = r"""
 ours = listening().accept()[0]

@@ -91,9 +91,14 @@ void DiameterAnswers::Inherit(Association& association) {
   association.dues.transcript_changed = true;
 }
 
+// An answer that goes to another link waits for the earlier reads of its own, or it could be finished and unconsumed.
 bool DiameterAnswers::Admits(Association& association, const client::Event& event) {
-  if (context_.forwards.inherited() == 0 || association.lost || !IsAnswer(event)) return true;
-  if (!context_.forwards.IsEarly(association.up.association, event.As<client::Message>()->payload)) return true;
+  if (association.lost || !IsAnswer(event)) return true;
+  const client::Association link = association.up.association;
+  const ByteView answer = event.As<client::Message>()->payload;
+  if (const auto place = context_.forwards.Readdress(link, answer))
+    return place->second.link == link || event.sequence == 0 || association.records == 0;
+  if (!context_.forwards.IsEarly(link, answer)) return true;
   waiting_.insert(association.shared_from_this());
   give_up_at_ = std::min(give_up_at_, context_.now + kForwardsWithin);
   return false;
@@ -120,7 +125,7 @@ bool DiameterAnswers::OnRequestWritten(const Association& association, Write& re
   return false;
 }
 
-bool DiameterAnswers::Readdress(const Association& association, uint64_t sequence, client::Message& answer) {
+bool DiameterAnswers::Readdress(Association& association, uint64_t sequence, client::Message& answer) {
   const auto place = context_.forwards.Readdress(association.up.association, answer.payload);
   if (!place) return true;
   const auto& [read, hop] = *place;
@@ -133,9 +138,11 @@ bool DiameterAnswers::Readdress(const Association& association, uint64_t sequenc
     ++context_.counters.answers_superseded;
     if (sequence == 0) open.Drop(open.FindUnread(answer.name));
     open.ForgetForward(read);
+    context_.inflow.Skip(association, sequence);
     return false;
   }
-  if (sequence != 0) context_.receipts.KeepAnswer(association, answer, read);
+  if (sequence != 0)
+    context_.inflow.Skip(association, sequence, context_.receipts.KeepAnswer(association, answer, read));
   answer.association = hop.link;
   context_.inflow.OnEvent(hop.link, {std::move(answer)});
   return false;

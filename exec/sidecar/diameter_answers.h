@@ -24,8 +24,9 @@ class DiameterAnswers {
   bool Admits(Association& association, const client::Event& event);
   // Returns false if a server has had it from a predecessor.
   bool OnRequestWritten(const Association& association, Write& request);
-  // Makes an answer fit the forward that this program has made. Returns false if that was on another link.
-  bool Readdress(const Association& association, uint64_t sequence, client::Message& answer);
+  // Makes an answer fit the forward that this program has made. Returns false, and skips its event, if that was on
+  // another link.
+  bool Readdress(Association& association, uint64_t sequence, client::Message& answer);
   void OnLinkEnded(const Association& association);
   void Forget(OpenReads::Id read);
   void Turn();

@@ -104,7 +104,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
   if (message && !IsForProgram(association, event.sequence, *message)) message = nullptr;
   if (message && context_.resets.Withholds(association, *message)) message = nullptr;
   if (message && IsAnswer(message->payload) && !context_.answers.Readdress(association, event.sequence, *message))
-    return Skip(association, event.sequence);
+    return;
   if (event.As<client::Down>()) context_.answers.OnLinkEnded(association);
   if (socket) context_.replays.BeforeDelivery(association, event);
   if (const auto* const failed = event.As<client::SendFailed>()) {
@@ -254,7 +254,8 @@ void Inflow::OnRead(Record& record) {
   }
   if (--association.records != 0) return;
   PassOvertaking(association, UINT64_MAX);
-  const bool may_have_waited = !association.waiting.empty() && association.waiting.front().As<client::SendFailed>();
+  const bool may_have_waited = !association.waiting.empty() && (association.waiting.front().As<client::SendFailed>() ||
+                                                                IsAnswer(association.waiting.front()));
   if (may_have_waited && !std::exchange(association.has_backlog, true)) backlogs_.push_back(record.association);
 }
 
@@ -300,9 +301,9 @@ void Inflow::GiveUp(Association& association, const client::Message& message) {
   }
 }
 
-void Inflow::Skip(Association& association, uint64_t sequence) {
+void Inflow::Skip(Association& association, uint64_t sequence, OpenReads::Id moved) {
   if (association.records != 0) return association.overtaking.push_back(sequence);
-  if (MayConsume(association, sequence)) association.reads.OnPassed(sequence);
+  if (MayConsume(association, sequence)) association.reads.OnPassed(sequence, moved);
 }
 
 // Returns whether the event is to go into the association's Reads.

@@ -29,7 +29,7 @@ class Inflow {
   void CollectReads(Socket& socket);
   void Drop(Record& record);  // of a socket that has gone
   // For an event that has no record. Events are consumed in their order, so it waits for those that have.
-  void Skip(Association& association, uint64_t sequence);
+  void Skip(Association& association, uint64_t sequence, OpenReads::Id moved = 0);
 
   // Of the messages that are kept on associations which have ended: those that nobody has had a socket for, unless they
   // were inherited, and as much again of those whose sockets have gone with their process.

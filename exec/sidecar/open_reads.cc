@@ -77,8 +77,8 @@ void OpenReads::Inherit(std::map<Id, Read> reads) {
   }
 }
 
-OpenReads::Id OpenReads::AddUnread(Stored stored) {
-  Read read{std::move(stored), Place::kTable};
+OpenReads::Id OpenReads::AddUnread(Stored stored, Place place) {
+  Read read{std::move(stored), place};
   read.is_unread = true;
   const Id id = last_id_ + 1;
   NoteChange(id, Add(id, std::move(read)));
@@ -190,11 +190,17 @@ void OpenReads::Remove(Id id, End end, bool is_deleted) {
   Remove(answer, End::kDropped, is_deleted);
 }
 
-// A read that a predecessor had made stays in the table, as it was.
+// A read that a predecessor had made stays in the table, as it was. An answer that is undone comes again, so its
+// forward stays too.
 void OpenReads::Undo(uint64_t committed_step) {
-  for (const Id id : fresh_) {
-    if (const Read* const read = Find(id); read && read->place == Place::kUnconsumed) Drop(id);
+  std::vector<Id> undone;
+  for (const auto& [id, read] : reads_) {
+    if (read.place != Place::kUnconsumed) continue;
+    undone.push_back(id);
+    const auto request = reads_.find(read.request);
+    if (request != reads_.end() && request->second.answer == id) request->second.answer = 0;
   }
+  for (const Id id : undone) Drop(id);
   const auto first = receipts_.upper_bound(committed_step);
   for (auto each = first; each != receipts_.end(); ++each) {
     if (const auto read = reads_.find(each->second); read != reads_.end()) read->second.has_receipt = false;

@@ -92,7 +92,8 @@ class OpenReads {
   // The reads that a table has, each still to be given or dropped. Entries that are not ours are passed over.
   static std::map<Id, Read> Decode(const client::Entries& table);
   void Inherit(std::map<Id, Read> reads);
-  Id AddUnread(Stored stored);  // It is consumed elsewhere, and waits for its turn.
+  // It is consumed elsewhere, and waits for its turn.
+  Id AddUnread(Stored stored, Read::Place place = Read::Place::kTable);
   Id FindUnread(const client::MessageName& name) const;
 
   Id OnRead(Instant now, Stored stored, Contract::Terms terms, Read::Place place = Read::Place::kUnconsumed);

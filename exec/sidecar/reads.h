@@ -39,7 +39,8 @@ class Reads {
   }
 
   // These two take the events in their order.
-  void OnPassed(uint64_t sequence) { Add({sequence}); }  // It is no message, or one that the program will not act on.
+  // A passed one is no message, or one that the program will not act on, or an answer that is `moved` to another link.
+  void OnPassed(uint64_t sequence, OpenReads::Id moved = 0) { Add({sequence, /*is_message=*/false, moved}); }
   void OnRead(uint64_t sequence, OpenReads::Id read) { Add({sequence, /*is_message=*/true, read}); }
   // The program has seen a part of the next message, and has had an effect. Returns whether that is news.
   bool OnBegun(uint64_t sequence) { return std::exchange(begun_, sequence) != sequence; }

@@ -108,11 +108,12 @@ bool Receipts::IsSuspect(const Association& association, uint64_t sequence, cons
   return deaths >= Reads::kDeathsBeforeSuspicion;
 }
 
-void Receipts::KeepAnswer(const Association& association, const client::Message& answer, Id request) {
+// It enters the table with the commit that consumes it, unless it has overtaken records of its own link.
+Receipts::Id Receipts::KeepAnswer(const Association& association, const client::Message& answer, Id request) {
   OpenReads::Stored stored = StoredFrom(association.up, answer);
   stored.request = request;
   stored.ssn = association.sequence_numbers.LastOf(answer.stream);
-  open_.AddUnread(std::move(stored));
+  return open_.AddUnread(std::move(stored), association.records == 0 ? ReadPlace::kUnconsumed : ReadPlace::kTable);
 }
 
 void Receipts::KeepCopy(const Association& association, const client::Message& message) {

@@ -34,7 +34,7 @@ class Receipts {
   uint16_t SsnOf(const client::MessageName& unread) const;
   bool IsSuspect(const Association& association, uint64_t sequence, const client::MessageName& name) const;
   // It is an answer that will be shown on another link. The table has it until its request is finished.
-  void KeepAnswer(const Association& association, const client::Message& answer, Id request);
+  Id KeepAnswer(const Association& association, const client::Message& answer, Id request);
   void KeepCopy(const Association& association, const client::Message& message);  // of one that a reset has voided
 
   Id OnRead(Record& record, Protocol protocol);  // Returns zero if it needs no receipt.

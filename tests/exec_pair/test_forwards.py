@@ -4,7 +4,7 @@ import time
 
 import hitless
 import pytest
-from lab import eventually
+from lab import TIMEOUT_S, eventually
 from test_diameter import ANSWER, REPEATED_REQUEST, REQUEST
 from test_reads import diameter
 
@@ -15,7 +15,8 @@ client, *servers = links = [door.accept()[0] for _ in range(3)]
 server = servers[%d]
 while True:
     for ours in select.select(links, [], [])[0]:
-        if not (message := ours.recv(100)):
+        say('read', (message := ours.recv(100)).hex())
+        if not message:
             links.remove(ours)
         elif ours is client:
             relayed[hop := os.urandom(4)] = message[12:16]
@@ -24,6 +25,7 @@ while True:
             say("answered")
             %s or client.send(message[:12] + relayed.pop(message[12:16]) + message[16:])
 """
+LAST = diameter(ANSWER, 99)
 
 
 def answer_to(request):
@@ -68,6 +70,45 @@ def test_an_answer_that_a_relay_has_read_and_not_passed_on_reaches_its_successor
         relay.kill()
         relay = start(last) if server is None else start(server, holds_answers=True)
     assert peer.await_messages(2) == [forward, diameter(ANSWER, 1)]
+
+
+@pytest.mark.parametrize("server", [0, 1], ids=["the same server", "another server"])
+def test_a_crash_over_an_answer_repeats_neither_its_request_nor_that_answer(start, peer, port, server):
+    first = start(0)
+    client, *servers = (peer.connect(port) for _ in range(3))
+    peer.send(client, diameter(REQUEST, 1))
+    (forward,) = peer.await_messages(1)
+    first.kill()
+    second = start(server, holds_answers="os.abort()")
+    second.await_saying("forwarded")
+    peer.send(servers[0], answer_to(forward))
+    second.wait(TIMEOUT_S)
+    third = start(0)
+    assert peer.await_messages(2) == [forward, diameter(ANSWER, 1)]
+    peer.send(servers[0], LAST)
+    eventually(lambda: LAST.hex() in third.said("read"))
+    assert len(third.said("read")) == 3
+
+
+def test_an_answer_that_was_shown_on_another_link_is_not_read_again(start, run, peer, port):
+    first = start(0)
+    client, *servers = (peer.connect(port) for _ in range(3))
+    peer.send(client, diameter(REQUEST, 1))
+    (forward,) = peer.await_messages(1)
+    first.kill()
+    deaf = RELAY.replace("select.select(links,", "select.select(links[::2],") % (1, False)
+    second = run(deaf, "--replay", "diameter", "--finished-by", "answer")
+    second.await_saying("forwarded")
+    for each in diameter(ANSWER, 7), answer_to(forward):
+        peer.send(servers[0], each)
+    time.sleep(0.5)  # in which the answer could overtake the unread one
+    second.kill()
+    third = start(0)
+    peer.send(servers[0], LAST)
+    eventually(lambda: LAST.hex() in third.said("read"))
+    assert peer.await_messages(2) == [forward, diameter(ANSWER, 1)]
+    reads = map(bytes.fromhex, second.said("read") + third.said("read"))
+    assert sum(each[4] == ANSWER and each[16:] == forward[16:] for each in reads) == 1
 
 
 @pytest.mark.parametrize("is_forwarded_first", [True, False], ids=["after the second forward", "before it"])

@@ -12,6 +12,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [wal-manifest](wal-manifest.md): How a missing file of the WAL is noticed.
 - [library-doubts](library-doubts.md): The library waits for a gateway's word after a silence, and for the record of a release.
 - [exec-receipts](exec-receipts.md): `hitless exec` finishes a message only on a receipt.
+- [breaking-the-receipts](breaking-the-receipts.md): What a tester who had not written them found in the receipts.
 - [ring-of-copies](ring-of-copies.md): The copies of reads are a ring that says what it covers.
 - [exec-reset](exec-reset.md): A successor tells its peers that its state is gone.
 - [absent-applications](absent-applications.md): The peers of an application that is gone are told.

@@ -242,6 +242,8 @@ The status lists the way to the peers as untested.
 
 ## A program holds a message and shows no sign of it
 
+The proof stands, but [receipts](exec-receipts.md) have replaced the signs that follow it.
+
 An unchanged program under `hitless exec` reads a message of a protocol that does not pair answers with requests. Then it ends, and its successor must start afresh: it is another version, or the fault lies in the old memory.
 
 1. The program had finished the message. It needed no answer, or the next write was its answer.

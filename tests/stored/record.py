@@ -58,7 +58,7 @@ def record_spool(site):
 
 
 def record_exec(site):
-    """A program is killed with one message in hand. Most of its retained reads are in files, and the rest in the WAL."""
+    """A program is killed with one message in hand. Most of its retained reads are in files, the rest in the WAL."""
     for name in "a", "b":
         with open(site.folder / f"{name}.toml", "a") as settings:
             settings.write("limits.receive_memory = 8388608\n")

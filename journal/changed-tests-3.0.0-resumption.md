@@ -35,3 +35,5 @@
 | `SoleWalThatHangs.HoldsUpOutputUntilTheArbiterCanVoidIt`, now `HoldsUpNothingThoughTheArbiterIsAway` | Output waits for the arbiter. | It does not wait, and after a crash of both processes every SACKed message is resumed. | It tests the harm that the wait prevented. |
 | `WalAfterARestoration.ThatIsSoleTellsOfItBeforeTheStandbyCanTakeOver`, now `ThatIsSoleAndCannotTellOfItIsNotResumedByTheFormerStore` | No standby is admitted while the WAL lacks the new store. | One is, and takes over. The former store then resumes nothing, and no spool is exact. | Likewise. |
 | `WalTest.RemovalsAreVouchedForOnlyIfNoneHasFailed`, a line of `RolledBack.RemovalThatAFailedAdoptionHasPutOff*`, and four mutants of `Sole` and of the erasure | A durable removal is reported. | Deleted. The removal that was put off must still be made. | Nothing waits for a removal any more. |
+| `test_every_command_outlasts_a_power_cut_of_both_machines`, now `test_a_mailbox_command_shows_in_the_spool_*` and `test_a_block_and_its_end_outlast_*` | After each command and a power cut of both machines, the resumed pair shows its effect once. | A cold start. The spools have the message exactly where each of the four mailbox commands has put it, and a block and its end hold. | Both queues are now counted after every command. `reset` is left out, since the restart ends the association anyway; the test of both processes' deaths keeps it. |
+| `DifferentAddressesOfOurs.AbortStillEndsItThroughTheStandbyAndAtTheDeadMatesAddress` | One relayed rejection ends the association within 100 ms, though the peer goes on answering it. | The peer has really forgotten it, and also rejects its heartbeats. It ends within the same 100 ms. | A peer that rejects one path and answers on another is the NAT that `NatBeforeTheStandby.*` must bear. |

@@ -56,6 +56,7 @@ class DifferentAddressesOfOurs : public testing::Test {
   std::array<Association, 2> associations_{{{{*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2")}, 5000},
                                             {{*IpAddress::Parse("10.0.0.11"), *IpAddress::Parse("10.0.0.12")}, 5001}}};
   fuzz::SmallPair pair_;
+  uint16_t forgotten_port_ = 0;           // The peer rejects the heartbeats of that association.
   std::optional<size_t> standby_passes_;  // nothing larger
 
  private:
@@ -66,7 +67,9 @@ class DifferentAddressesOfOurs : public testing::Test {
     const Bytes& information = packet.chunks.front().value;
     if (from == Side::kB && information.size() > standby_passes_.value_or(SIZE_MAX)) return;
     answers_.push_back([=, this] {
-      Send(from, on->ours[Index(from)], *on, {ChunkType::kHeartbeatAck, 0, information});
+      const sim::Chunk answer{ChunkType::kHeartbeatAck, 0, information},
+          rejection{ChunkType::kAbort, wire::kTagReflected, {}};
+      Send(from, on->ours[Index(from)], *on, on->port == forgotten_port_ ? rejection : answer);
     });
   }
 
@@ -98,6 +101,7 @@ TEST_F(DifferentAddressesOfOurs, AbortThatAnswersAPacketFromTheWrongOneEndsNothi
 
 TEST_F(DifferentAddressesOfOurs, AbortStillEndsItThroughTheStandbyAndAtTheDeadMatesAddress) {
   const sim::Chunk reflected{ChunkType::kAbort, wire::kTagReflected, {}};
+  forgotten_port_ = associations_[0].port;
   Send(Side::kB, associations_[0].ours[1], associations_[0], reflected);
   IsEver(true, 100ms);
   EXPECT_EQ(pair_.node(Side::kA).status().associations, 1);

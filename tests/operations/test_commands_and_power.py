@@ -3,6 +3,9 @@
 As root, a power cut loses all that was not synced.
 """
 
+import base64
+import itertools
+import json
 import os
 import signal
 
@@ -69,12 +72,32 @@ def test_every_command_outlasts_both_gateways(operator):
         assert eventually(command.times) == 1, command.words
 
 
-def test_every_command_outlasts_a_power_cut_of_both_machines(operator):
-    for command in operator.commands():
+def spooled(operator, application):
+    """How often the latest spool of that mailbox has the message of the commands."""
+    spools = json.loads(operator.run("spool", "list", "--json"))
+    ids = [each["id"] for each in spools if each["application"] == application]
+    export = operator.run("spool", "export", "--id", ids[-1]) if ids else ""
+    return export.count(f'"{b"one".hex()}"') + export.count(f'"{base64.b64encode(b"one").decode()}"')
+
+
+@pytest.mark.parametrize(
+    "last, waiting, aside", [(0, 0, 1), (1, 1, 0), (2, 0, 1), (3, 0, 0)], ids=["import", "feed", "skip", "drop"]
+)
+def test_a_mailbox_command_shows_in_the_spool_after_a_power_cut_of_both_machines(operator, last, waiting, aside):
+    for command in itertools.islice(operator.commands(), last + 1):
         operator.run(*command.words, stdin=command.stdin)
+    operator.cut_power("a", "b")
+    operator.boot("a", "b")
+    assert operator.site.a.status()["reason"] == "cold-start"
+    assert (spooled(operator, "echo"), spooled(operator, "echo/aside")) == (waiting, aside)
+
+
+def test_a_block_and_its_end_outlast_a_power_cut_of_both_machines(operator):
+    for verb, times in ("block", 1), ("unblock", 0):
+        operator.run(verb, "--peer", "192.0.2.200")
         operator.cut_power("a", "b")
         operator.boot("a", "b")
-        assert eventually(command.times) == 1, command.words
+        assert operator.blocks("192.0.2.200") == times
 
 
 @pytest.mark.skipif(not HAS_LOOP_DEVICES, reason="needs root")

@@ -44,7 +44,9 @@ Under `answer` no finished message was set aside, but for those that the sidecar
 
 Single cases, none of which lost a message: 27 of an association that ends with open reads, 18 of a lineage's end on a single gateway, 6 of a message that is fed back and open again at a death, and 6 of a detached child that stores after its parent's end. The new tests of crashes, forks and associations passed ten times in a row.
 
-Not run: a lineage's end on a pair, real osmo-stp, freeDiameterd, Kamailio or Open5GS after these fixes, and the rated load.
+Debian's Kamailio passed the five ends of `soak_kamailio.py` with the new key. A first try failed all five, since it was not installed.
+
+Not run: a lineage's end on a pair, real osmo-stp, freeDiameterd or Open5GS after these fixes, and the rated load.
 
 ## The changed tests
 

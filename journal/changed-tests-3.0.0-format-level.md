@@ -22,3 +22,4 @@
 | `node/moving_log_test.cc`, `HangsUpFirstBesideAPrimaryThatKnowsNothingOfMoves` | Beside a primary of 2.0.0 the standby hangs up before it moves. | Deleted. Every primary now knows moves, which the other cases demand. |
 | `operations/test_upgrades.py`, the first case | Its application had this version's library. | It has the last release's. |
 | `mutants/node.toml` | One pattern named a deleted condition. | It plants the same bug. |
+| `exec_pair/test_archive.py`, the case with an earlier release | It took one machine of an upgraded pair back. | It begins a pair with one machine of each release. The rest is the same. |

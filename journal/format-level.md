@@ -37,3 +37,5 @@ All began on 8d79fdb8, on a machine that others used too.
 | `hitless-drill --upgrade-from`, at the rated load for 60 s | 3.6 million messages, none lost. The switchovers took 57 to 63 ms, and the worst stall was 804 ms. |
 | `tests/promises`: `upgrade`, `upgrade-block`, `upgrade-resume` | All passed, with 22 faults. |
 | Its `hitless exec` on new gateways, at 10,000 messages/s, with 5 kills, 5 restarts and 2 power cuts | None of 129,783 was lost, repeated or missing from the copies. |
+
+`upgrade-spool` first failed by its own fault. It put a machine into maintenance while a spool was still being written, which was rightly refused, so the level rose and the way back closed. It now gives `--force`, and passed with its 10 double faults. That run also showed that a refused mate of 2.0.1 dials again about 65 times a second, which its log folds into two lines.

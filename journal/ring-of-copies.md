@@ -33,3 +33,12 @@ An empty marker stands beside each file. One without its file makes that count a
 A program can be paused between the fence's permission and its write, so no design stops that write. But feeding the same message back is our own act. The pair therefore remembers each owner that has read and gone, until that has closed its connection or drawn a new name, and 1.25 s more. A machine that has lost power does neither, so there the operator says `--force`.
 
 The first try took a new bid on the same connection for the sign. A library draws a new name when it is deposed, so that never matched. It also hangs up when it wakes, before it has heard of its deposition, which is why the 1.25 s are there. A connection that times out is no sign.
+
+## Runs
+
+These used `drill/exec_bench` with an echo that declares no contract, on four cores of a machine that others used too.
+
+| run | result |
+| --- | --- |
+| 3 s at 30,000 messages/s, and then 5 kills, 3 restarts and 2 power cuts at 20,000 | None of 330,012 was lost, repeated or missing from the copies. The lists had 299,026 of them. |
+| 70 s at 20,000 messages/s on disks of 1 GiB, with `--retain-for 2`, and then 3 kills | None was lost, and the rate held while the disks trimmed the ring to 643,102 of 1,439,404. The p99 was 1.5 s while the whole test suite ran beside it, which was not traced. The same 70 s later had a p99 of 11 ms, and of 47 ms with no copies at all. |

@@ -26,7 +26,7 @@ class TheOneList : public testing::Test {
       const auto letter = static_cast<uint8_t>(std::tolower(reads[index]));
       mailbox::AddToBlock(block, time, {.tsn = letter, .payload = {&letter, 1}});
       ++notes.reads;
-      if (letter == reads[index]) continue;
+      if (std::isupper(reads[index]) == 0) continue;
       ++notes.without_receipt;
       notes.NoteNoReceipt(index);
     }

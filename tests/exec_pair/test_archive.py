@@ -299,13 +299,19 @@ def test_a_ring_that_outgrows_the_disks_gives_up_its_oldest_and_counts_them(lab,
 
 @pytest.mark.parametrize("earlier", EARLIER)
 def test_the_reads_outlast_a_mate_and_a_primary_of_an_earlier_release(lab, run, peer, port, aside, earlier):
-    def restart(node, **which):
+    def restart(node):
         lab.kill(node)
         lab.primary()
-        lab.start(node, **which)
-        lab.await_protection()
+        lab.start(node)
+        eventually(lambda: lab.status("a").get("redundant"))
 
-    restart("b", program=earlier)
+    for node in "ab":  # The pair begins anew, since an upgraded one refuses that release.
+        lab.kill(node)
+    for node in "ab":
+        shutil.rmtree(lab.folder / node / "state", ignore_errors=True)
+    lab.start("a")
+    lab.start("b", program=earlier)
+    eventually(lambda: lab.status("a").get("redundant"))
     program = run(ANSWER_WITH_THE_NUMBER)
     exchange(peer, peer.connect(port), range(200))
     program.crash()

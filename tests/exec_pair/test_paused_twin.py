@@ -1,4 +1,4 @@
-"""A program that was paused and replaced may still act on what it has in hand. So that is not fed back before it ends."""
+"""A paused program that was replaced may still act on what it has in hand, so that is not fed back before it ends."""
 
 import os
 import signal

@@ -177,7 +177,7 @@ SCENARIOS = {
     # Maintenance keeps the way back open.
     "upgrade-spool": Scenario(
         [
-            f"{fault.removesuffix('; read')}; wait 3; hitless a 0 maintenance on; {ROLL[0]}; read; until whole; "
+            f"{fault.removesuffix('; read')}; wait 3; hitless a 0 maintenance on --force; {ROLL[0]}; read; until whole; "
             f"{ROLL[2]}; until whole; hitless a 0 maintenance off"
             for fault in SPOOL
         ],

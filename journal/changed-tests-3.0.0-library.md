@@ -15,3 +15,5 @@
 | `DeposedWithASend.GetsItBack*` (two), `LastCommits.WorkerBetweenGenerations*`, `LastCommits.SendOfAnEarlierGeneration*`, `Relays.ConfirmationOfOneWorkersSend*` | A send on an association that is not the instance's own comes back at `Lost`, without a flag. | It comes back, flagged. | The association's owner may have had its notice. All else is unchanged. |
 | `SpoolReleases.LaterOneFailsAtADepositionThoughAnEarlierOneHolds` | The twin's spool also has a send that the living former owner has had back. | It has the same messages, without that send. | The repeat was the bug. `WorkersNotices.SpoolHasWhatADeadWorkerHadNotReceived` shows that none is lost. |
 | `tests/promises`, `Protocol()` | Its messages bore the payload protocols 3 to 62. | 118 and 160 take the places of 18 and 60. | Those two declare S1AP and NGAP, which the pair now shuts down while no application runs. There are as many values, and the hash covers them as before. |
+| `tests/operations`, `FarPeer` | Its messages bore the payload protocol 18. | They bear 3. | 18 declares S1AP, which the pair now shuts down while no application runs. `test_shut_windows.py` stops the application to shut a window, and checks the same as before. |
+| The simulator's application, again | It forgot its open releases at `Lost`, so a failure that the library told afterwards counted as a repeat. | It keeps them until their outcome. | Only a release that the library has called failed may come again, as above. |

@@ -154,6 +154,26 @@ TEST_F(RelayedSendWhoseNoticeIsCommitted, KnownBugDoesNotComeBackToItsSenderToo)
   EXPECT_THAT(SendersEvents(), Not(Contains(HasSubstr("relayed")))) << "it has come back twice";
 }
 
+// Fails with: it has come back twice
+TEST_F(WorkersNotices, KnownBugNoticeThatIsCommittedBesideAnOpenOneDoesNotComeBackToItsSenderToo) {
+  for (const char* text : {"committed", "open"}) ASSERT_EQ(first.Relay(seconds, text), Status::kOk);
+  Settle();
+  Kill(*std::exchange(second.application, nullptr));
+  Settle();
+  a().End(seconds);
+  Run();
+  const client::Event notice = first.application->Take(1).at(0);
+  ASSERT_THAT(Line(notice), HasSubstr("committed"));
+  const client::Progress progress{seconds.value, notice.sequence};
+  ASSERT_TRUE(first.application->core.CommitProgress({&progress, 1}, {}, std::nullopt));
+  Start({.worker = true});
+  Run(300ms);
+  ASSERT_THAT(first.application->Receive(1), ElementsAre("deposed"));
+  ColdStart();
+  Run(100ms);
+  EXPECT_THAT(first.application->Drain(), Not(Contains(HasSubstr("committed")))) << "it has come back twice";
+}
+
 TEST_F(WorkersNotices, RelayedSendThatHasFailedAtItsSenderDoesNotComeBackAgainAtTheLoss) {
   ASSERT_EQ(first.Relay(seconds, "relayed"), Status::kOk);
   Settle();

@@ -48,7 +48,7 @@ class FarPeer:
             "".join(f"{each} {PORT + each} {PORT} {dials} dial\n" for each in range(links))
         )
         entries = (
-            ENTRY.pack(each * 10**9 // rate, each + 1, each % links, size, 18, 0, SEND, 0)
+            ENTRY.pack(each * 10**9 // rate, each + 1, each % links, size, 3, 0, SEND, 0)
             for each in range(self.count)
         )
         (self.folder / "schedule").write_bytes(b"".join(entries))

@@ -1,0 +1,53 @@
+# The tests that changed for 3.0.0, and their check
+
+Each part of 3.0.0 lists the tests that it changed or deleted. A model that had written none of the changes compared the lists below with the diff from 8d79fdb8, and did the same for `docs/known-issues.md` and `tests/promises/promises.md`.
+It read the diffs, and ran only what is named here. It did not check the lists of `hitless exec`: [receipts](changed-tests-3.0.0-receipts.md), [dialects](changed-tests-3.0.0-dialects.md) and [copies](changed-tests-3.0.0-copies.md).
+
+| list | verdict | exceptions |
+| --- | --- | --- |
+| [seal](changed-tests-3.0.0-seal.md) | True, and stricter: a flagged repeat is now a failure. | The fragments of one message are no longer joined if a machine that was given up has some of them, and no test covers that. The simulator's new checks are also off without `wal.always` or with `wal.optional`, where an export then counts as a delivery. The export was not mended whole: see below. |
+| [resumption](changed-tests-3.0.0-resumption.md) | True. The tests demand a cold start, an alarm and every message, and the simulator now forbids a resumption after a boot. | Calls no longer outlast a power cut of both machines, by decision. One pinned seed proves nothing any more: see below. The excuse `rolled_back` is never set, but its branches are still in `tests/sim`. |
+| [verdict](changed-tests-3.0.0-verdict.md) | True. `redundant` has the old meaning wherever it replaced `protected`. | The simulator allows an untested check while associations keep ending, which is weaker and is declared. `HitlessUnprotected` no longer fires on an untested check. The seed of the half-open association had been redrawn. |
+| [library](changed-tests-3.0.0-library.md) | True. | The simulator lets a release come again once the library has called it failed. That is weaker, and is the guide's rule. The test of outside kills is weaker than the one that it replaced, which is back. |
+| [hosts](changed-tests-3.0.0-hosts.md) | True, and as strict. | |
+| [format level](changed-tests-3.0.0-format-level.md) | True. What is deleted needed a mate or a library before 2.0.1. | The way back after a whole upgrade is given up, and not replaced. |
+| [checker](changed-tests-3.0.0-checker.md) | True. `check.cc` is more lenient in each listed case, and `ledger.py` has only gained findings. | The notice of a send that was rolled back is no longer checked for its stream, or for coming twice. Of the drills on disk, only four still run without adoption. |
+
+## Changes that no list had
+
+- **The simulator's classes now give three seeds in four the shipped settings,** so the other modes have a quarter of their former seeds. We ran 28 classes with `--settings varied` and at least their former counts, 5,602 seeds, and one failed.
+  That was `spools` 53, and 2 of 2,000 more did too. The cause was the simulator's application, which forgot an open release at `Lost`, and it is mended. `cuts` plays one pattern for each seed, so it now runs in both ways.
+- The three pinned seeds of `tests/drill/test_known_bugs.py` had lost their settings in the same way. They have them again, and pass.
+- `test_the_readme_has_a_line_for_each_row_under_the_same_heading` went with the README's copy of the list. That is sound.
+- The tests of nodes and pairs run with the shipped modes, and again with the former ones. Eight fixtures keep adoption or `wal.always` off in both runs, as they had it.
+
+## Mended, or only redrawn?
+
+A seed that passes after other changes shows nothing. So we put each fix alone into 8d79fdb8, where the seed fails, and compared the traces.
+
+| seed | 8d79fdb8 with the fix | 3.0.0 without the fix |
+| --- | --- | --- |
+| `rejoin` 2707092214, the admitted standby | It is alike until the admission, and passes. | **It passes, so no test guards this fix.** |
+| `churn` 4924, the half-open association | It is alike until just after the cut, and passes. | It passes. Seed 4172 fails, and has been added. |
+| `cuts` 2703302763, the deaf standby | It is alike until just after the cut, and passes. | It passes, but its twin 2704354927 fails. |
+| `spares` 2704227911, the spare that waits | It is alike until the wipe, and passes. | Not tried. A unit test plays its history. |
+
+We only read the rest. The late rejection and the sound pair have unit tests. The withholding and the wait of ten minutes are deleted, so those two seeds cannot fail as they did.
+
+## The known issues
+
+Each row outside `hitless exec` that has gone has a test that shows the mend, or went with a mate of 1.0.0, or has a proof, but for these two. Both are back, with expected failures.
+
+- **An export repeats what a lone primary consumed.** The seal mended the emptied queue, but the export heeds no seal. On the real programs it gave a consumed message from the older copy.
+- **Kills at a fixed interval set an innocent message aside.** The proof holds for kills that follow the message. These go on while it is withheld, so a design could tell.
+
+| new limit | does the proof hold? |
+| --- | --- |
+| A cut-off lone primary goes on beside a new lineage. | Yes. Each side hears the same as if the other were dead. |
+| `max_deliveries` can set an innocent message aside. | Yes, in general, with the exception above. |
+| A router's refusal shows only at the next trial. | Only for a router that offers neither ADD-PATH nor BMP, which the limit now says. |
+
+## The promises
+
+P121 and P102 are stronger, and P171 to P177 are new. P32, P70 and P114 are weaker, and say so: calls drop after a boot of both machines, a whole upgrade has no way back, and what a machine brings after it was given up is only exported.
+P87 is met by never coming. P52 and P149 no longer say that nothing is lost without a contract, or that a relay answers every request, and we left those to the check of `hitless exec`.

@@ -33,6 +33,7 @@ A seed that passes after other changes shows nothing. So we put each fix alone i
 | `spares` 2704227911, the spare that waits | It is alike until the wipe, and passes. | Not tried. A unit test plays its history. |
 
 We only read the rest. The late rejection and the sound pair have unit tests. The withholding and the wait of ten minutes are deleted, so those two seeds cannot fail as they did.
+The seed of `sim.known_bug_power_cut_in_a_storm` was only redrawn, so its row stays. The checker itself replaced that test with [a weaker one](bug-power-cut-in-a-storm.md), and nobody has checked that or its other additions.
 
 ## The known issues
 

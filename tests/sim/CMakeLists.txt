@@ -20,6 +20,7 @@ add_test(NAME sim.bears_an_arbiter_put_back_at_any_time COMMAND hitless-sim --cl
          --reach "fault: arbiter rolled back past a takeover")
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
+add_test(NAME sim.survives_any_cuts_in_other_modes COMMAND hitless-sim --class cuts --settings varied --seeds 512)
 # The standby goes deaf just after the first handshake, while the primary's probes would count for nothing.
 foreach(seed 2703302763 2704354927)
   add_test(NAME sim.drops_a_deaf_standby_${seed} COMMAND hitless-sim --class cuts --settings varied --mid-upgrade --seed ${seed})
@@ -129,9 +130,10 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 add_test(NAME sim.calls_no_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --mid-upgrade --seed 2707081292)
 add_test(NAME sim.known_bug_needless_damaged COMMAND hitless-sim --class disks --seed 3100000498
          --known-bug "a spool is damaged, though no disk is")
-add_test(NAME sim.known_bug_power_cut_in_a_storm COMMAND hitless-sim --class storms --settings varied --mid-upgrade --seed 2707097556
-         --known-bug "ended by timeout, which nobody asked for")
+add_test(NAME sim.known_bug_takeover_in_a_storm COMMAND hitless-sim --class storms --settings varied --mid-upgrade --seed 1611
+         --known-bug " stalled for ")
 add_test(NAME sim.sees_a_fault_behind_a_half_open_association COMMAND hitless-sim --class churn --settings varied --mid-upgrade --seed 4924)
+add_test(NAME sim.sees_a_fault_behind_another_half_open_association COMMAND hitless-sim --class churn --settings varied --seed 4172)
 
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)

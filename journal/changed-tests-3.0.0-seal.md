@@ -30,3 +30,6 @@ The new demands are in `tests/mailbox/seal_test.cc`, whose cases are named `Seal
 | `lineages.pml`, and two of its defects | No primary delivers unflagged what was read from a spool. | `sealed.pml` demands that none delivers it at all. |
 | six mutants of leftovers, waits, forgetting and the cut-off | | Their code is gone. Six new ones plant bugs in the seal. |
 | the simulator | | Stricter. The application also reads while the primary is alone. While the disks are intact and no machine was given up, nothing comes from a spool whose commit or release was confirmed, and no spool is damaged. Otherwise a message in a late spool counts as delivered once the operator has exported it. |
+| `SeveralSpools.AreExportedOldestFirst` | Three spools come in order. The first was an older copy of the second, with a message that the second lacks. | The same order. The second is now of another branch, since such a message was consumed. `OfOneHistoryGiveOnlyWhatTheLatestHas` demands that it is left out. |
+| `test_an_older_copy_exports_no_message_that_was_consumed` | It failed. | It passes, and also demands that the sealed lineage's export is not marked. |
+| `test_a_spool_in_memory_can_be_exported`, `..._returns_with_a_spool_for_the_operator` | Every line of standard output and standard error is JSON. | They pass over the notice that the copy may not be the latest. The messages that they demand are the same. |

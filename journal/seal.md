@@ -46,6 +46,12 @@ A reading that finds new damage breaks off once, since another copy might have t
 The position is noted once a second. A disk that is put back by less than that, while no other has the messages, still gives a spool that is not called damaged.
 In the middle of an upgrade a gateway of 2.0.1 offers spools by its own rules, and the log names no keepers, so a lone primary's spool waits for the mate too.
 
+## The export
+
+`spool export` had a rule of its own, by which only an `exact` copy superseded another, so it gave consumed messages. It now uses the reading's `Selection`, and leaves out the last commits too. An older copy still gives what the latest also has, so that exporting and removing either of two equal copies loses nothing.
+It asks the gateway for the seals, and marks what no seal vouches for. The first try marked every file that the seal does not name, but a stale mate's copy comes after the seal as a rule.
+The mark does not reach the application. There `maybe_seen` is a position in the mailbox, so a flag on one fed message needs a new field in the log and in the protocol.
+
 ## Wrong guesses
 
 - The position was taken to belong to the record's epoch. A successor with a full disk noted its predecessor's index under its own epoch, and a sound spool was called damaged. The position now stays zero until a disk has an index of the new epoch.

@@ -187,6 +187,12 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
     };
     ExportCounter counter;
     if (const absl::StatusOr<bool> counted = give_items(counter); !counted.ok()) return counted.status();
+    const bool may_be_stale = filters.MayBeStale(index);
+    if (may_be_stale && counter.count().messages + counter.count().sends > 0) {
+      fmt::print(stderr, "Spool {} is not known to be the latest copy, so its messages may have been consumed.\n",
+                 spool::ToString(id));
+    }
+    exporter->SetMayBeStale(may_be_stale);
     exporter->Begin(index, counter.count());
     const absl::StatusOr<bool> is_sound = give_items(*exporter);
     if (!is_sound.ok()) return is_sound.status();

@@ -39,8 +39,11 @@ class JsonLines final : public SpoolExporter {
                  {"sends", to_come.sends},
                  {"committed", summary.committed.value},
                  {"checkpoint", Base64(summary.checkpoint)}});
+    if (may_be_stale_) line["maybe_seen"] = true;
     Write(line);
   }
+
+  void SetMayBeStale(bool may_be_stale) override { may_be_stale_ = may_be_stale; }
 
   void End() override {
     for (const auto& [context, block] : std::exchange(retained_blocks_, {}))
@@ -114,6 +117,7 @@ class JsonLines final : public SpoolExporter {
                  {"unordered", message.unordered},
                  {"payload_protocol", message.payload_protocol},
                  {"payload", Base64(message.payload.view())}});
+    if (may_be_stale_) line["maybe_seen"] = true;
     Write(line);
   }
 
@@ -125,6 +129,7 @@ class JsonLines final : public SpoolExporter {
   Lineage lineage_;
   bool is_set_aside_ = false;
   bool is_retained_ = false;
+  bool may_be_stale_ = false;
   // A spool has them in the order of their runs' numbers, which are random. Their contexts count up.
   std::multimap<uint64_t, Payload> retained_blocks_;
   std::vector<aside::Item> items_;  // Their lines need the total.

@@ -13,7 +13,8 @@ class SpoolExporter {
  public:
   virtual ~SpoolExporter() = default;
   virtual void Begin(const spool::Index& index, mailbox::SpoolCount to_come) = 0;
-  virtual void End() {}  // of that spool
+  virtual void SetMayBeStale(bool) {}  // of the spools that begin from now on
+  virtual void End() {}                // of that spool
   virtual void AddCheckpoint(const sctp::AssociationInfo& association, ByteView checkpoint) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) = 0;

@@ -1,5 +1,7 @@
 #include "cli/spool_filter.h"
 
+#include <ranges>
+
 #include "cli/pair.h"
 #include "mailbox/aside_queue.h"
 #include "mailbox/retained_reads.h"
@@ -29,6 +31,23 @@ bool AddGatewaysReleases(const host::Config& config, mailbox::Releases& releases
   }
 }
 
+// None, if it does not answer.
+std::vector<mailbox::Seal> GatewaysSeals(const host::Config& config) {
+  if (config.away) return {};
+  const absl::StatusOr<std::string> reply = host::AdminClient::Local(config).Command("/spool/seals", "{}");
+  if (!reply.ok()) return {};
+  std::vector<mailbox::Seal> seals;
+  Decoder decoder(AsBytes(*reply));
+  decoder(seals);
+  return decoder.ok() ? seals : std::vector<mailbox::Seal>();
+}
+
+// No application reads the spools of set-aside messages and of retained reads.
+bool IsForOperator(const spool::Index& index) {
+  return mailbox::AsideQueue::IsMailboxOfOne(index.label.application) ||
+         mailbox::RetainedReads::IsMailboxOfOne(index.label.application);
+}
+
 // A WAL that was put back can pass for the last state, so a copy that has got further in any respect is not older.
 bool IsOlder(const spool::Index& copy, const spool::Index& later) {
   const mailbox::SpoolSummary& then = copy.head->summary;
@@ -39,16 +58,13 @@ bool IsOlder(const spool::Index& copy, const spool::Index& later) {
   return at_end.exact || (copy.head->index != 0 && copy.head->index < later.head->index);
 }
 
-// Whether all that the older copy has beyond the later one was dealt with in between.
+// Of spools for the operator: whether all that the older copy has beyond the later one was dealt with in between.
 bool Supersedes(const spool::Index& later, const spool::Index& older) {
   const std::string& application = older.label.application;
   if (later.label.application != application || later.label.lineage != older.label.lineage) return false;
   const bool is_whole = later.is_whole() && later.head->lacks_through == mailbox::DeliveryNumber{};
   if (!is_whole || older.head->is_salvaged || !IsOlder(older, later)) return false;
-  if (later.head->summary.exact) return true;
-  if (mailbox::RetainedReads::IsMailboxOfOne(application)) return false;
-  // A stale primary may have gone on taking messages from peers, so an application's own spool needs an exact copy.
-  return mailbox::AsideQueue::IsMailboxOfOne(application);
+  return later.head->summary.exact || !mailbox::RetainedReads::IsMailboxOfOne(application);
 }
 
 }  // namespace
@@ -62,8 +78,9 @@ bool SpoolFilter::LeavesOutFragments(const mailbox::SpoolBlock& block) const {
 }
 
 SpoolFilters::SpoolFilters(const host::Config& config, spool::Folder& folder, std::vector<spool::Index> spools)
-    : folder_(folder), spools_(std::move(spools)), has_gateway_answered_(AddGatewaysReleases(config, releases_)) {
-  for (const spool::Index& index : spools_) {
+    : folder_(folder), seals_(GatewaysSeals(config)), has_gateway_answered_(AddGatewaysReleases(config, releases_)) {
+  for (spool::Index& each : spools) {
+    const spool::Index& index = spools_.emplace_back(spool::Spool{.index = std::move(each)}).index;
     if (!index.head) continue;
     for (const mailbox::ReleasedNames& names : index.head->releases)
       AddNames(index.label.application, names, releases_);
@@ -71,14 +88,55 @@ SpoolFilters::SpoolFilters(const host::Config& config, spool::Folder& folder, st
 }
 
 SpoolFilter SpoolFilters::For(const spool::Index& index) const {
-  return {spool::ReleaseFilter(releases_, index.label), LastStateAfter(index)};
+  mailbox::Releases dealt_with = releases_;
+  const spool::Origin* const origin = IsForOperator(index) ? nullptr : SelectAmongCopiesOf(index).FinalCommits();
+  if (origin != nullptr) {
+    mailbox::ReleasedNames committed = origin->last_committed;
+    committed.lineage = index.label.lineage;
+    AddNames(index.label.application, committed, dealt_with);
+  }
+  return {spool::ReleaseFilter(dealt_with, index.label), LastStateAfter(index)};
+}
+
+bool SpoolFilters::MayBeStale(const spool::Index& index) const {
+  const spool::Spool* const whole = SelectAmongCopiesOf(index).whole;
+  if (whole != nullptr && spool::HeadOf(*whole).summary.exact) return false;
+  const auto seal = std::ranges::find(seals_, index.label.lineage, &mailbox::Seal::lineage);
+  if (seal == seals_.end() || seal->has_given_up) return true;
+  const mailbox::Seal::Share* const share = seal->Find(index.label.application);
+  const spool::Index* const latest = LatestAfter(index);  // An older copy gives only what that has too.
+  const spool::SpoolId given = (latest != nullptr ? *latest : index).label.id;
+  if (share == nullptr || std::ranges::count(share->spools, given) == 0) return true;
+  const auto is_here = [&](spool::SpoolId id) {
+    return id == index.label.id || std::ranges::count(spools_, id, &spool::Spool::id) > 0;
+  };
+  return !std::ranges::all_of(share->spools | std::views::take(share->read), is_here);
+}
+
+spool::Selection SpoolFilters::SelectAmongCopiesOf(const spool::Index& index) const {
+  std::vector<const spool::Spool*> copies;
+  for (const spool::Spool& each : spools_) {
+    const spool::Label& label = each.index.label;
+    if (label.application == index.label.application && label.lineage == index.label.lineage) copies.push_back(&each);
+  }
+  return spool::Selection(std::move(copies));
+}
+
+const spool::Index* SpoolFilters::LatestAfter(const spool::Index& older) const {
+  if (!IsForOperator(older)) {
+    const spool::Selection selection = SelectAmongCopiesOf(older);
+    const bool is_superseded = std::ranges::count(selection.superseded, older.label.id, &spool::Spool::id) > 0;
+    return is_superseded ? &selection.whole->index : nullptr;
+  }
+  if (!older.head || older.head->summary.exact) return nullptr;
+  const auto last = std::find_if(spools_.rbegin(), spools_.rend(),
+                                 [&](const spool::Spool& other) { return Supersedes(other.index, older); });
+  return last == spools_.rend() ? nullptr : &last->index;
 }
 
 std::optional<spool::ReleaseFilter> SpoolFilters::LastStateAfter(const spool::Index& older) const {
-  if (!older.head || older.head->summary.exact) return std::nullopt;
-  const auto last = std::find_if(spools_.rbegin(), spools_.rend(),
-                                 [&](const spool::Index& other) { return Supersedes(other, older); });
-  if (last == spools_.rend()) return std::nullopt;
+  const spool::Index* const last = LatestAfter(older);
+  if (last == nullptr) return std::nullopt;
   mailbox::ReleasedNames names{.lineage = last->label.lineage};
   for (const auto& [number, entry] : last->blocks) {
     const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder_, last->label.id, entry.offset);

@@ -2,6 +2,7 @@
 
 #include "host/config/config.h"
 #include "spool/release_filter.h"
+#include "spool/selection.h"
 
 // An export leaves out of a spool what the application would not get from it either.
 namespace hitless::cli {
@@ -31,12 +32,18 @@ class SpoolFilters {
   // Otherwise the releases of the present lineage are not known.
   bool has_gateway_answered() const { return has_gateway_answered_; }
   SpoolFilter For(const spool::Index& index) const;
+  // Whether a later copy may be elsewhere, and so the application may have consumed what `For` lets pass.
+  bool MayBeStale(const spool::Index& index) const;
 
  private:
+  // As the application's reading would choose among this disk's copies of that spool.
+  spool::Selection SelectAmongCopiesOf(const spool::Index& index) const;
+  const spool::Index* LatestAfter(const spool::Index& older) const;
   std::optional<spool::ReleaseFilter> LastStateAfter(const spool::Index& older) const;
 
   spool::Folder& folder_;
-  std::vector<spool::Index> spools_;
+  std::vector<spool::Spool> spools_;
+  std::vector<mailbox::Seal> seals_;
   mailbox::Releases releases_;
   bool has_gateway_answered_ = false;
 };

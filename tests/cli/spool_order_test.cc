@@ -43,10 +43,17 @@ class SeveralSpools : public testing::Test {
 
 TEST_F(SeveralSpools, AreExportedOldestFirst) {
   Add({1}, {.index = 7}, "a");
-  Add({1}, {.index = 9}, "b");
+  Add({1}, {.branch = 1, .index = 9}, "b");
   Add({5}, {.index = 2}, "c");
   EXPECT_EQ(Export(), absl::OkStatus());
   EXPECT_EQ(Exported(), "abc");
+}
+
+TEST_F(SeveralSpools, OfOneHistoryGiveOnlyWhatTheLatestHas) {
+  Add({1}, {.index = 7}, "consumed");
+  Add({1}, {.index = 9}, "unread");
+  EXPECT_EQ(Export(), absl::OkStatus());
+  EXPECT_EQ(Exported(), "unread");
 }
 
 TEST_F(SeveralSpools, OfADamagedWalAreExportedInOrderAndTheLossIsTold) {

@@ -5,7 +5,6 @@ import json
 import subprocess
 import time
 
-import pytest
 from commands import Operator, line
 from rig import PEER, eventually
 
@@ -42,7 +41,6 @@ def _drop_one_between_two_failures(operator, kept):
     assert {each["name"] for each in _export(operator)} == kept, "a dropped message is back"
 
 
-@pytest.mark.xfail(shows="a consumed message is back")
 def test_an_older_copy_exports_no_message_that_was_consumed(make_site):
     site = make_site()
     operator = Operator(site)
@@ -57,6 +55,7 @@ def test_an_older_copy_exports_no_message_that_was_consumed(make_site):
     operator.cut_power("a")
     operator.boot("a", "b")
     operator.await_protection()
+    eventually(lambda: not any("maybe_seen" in each for each in _export(operator)))
     exported = {base64.b64decode(each["payload"]) for each in _export(operator) if "payload" in each}
     assert b"unread" in exported
     assert b"consumed" not in exported, "a consumed message is back"

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from commands import Operator
+from commands import Operator, line
 from rig import BIN, Site, eventually
 from spared_fleet import SparedFleet
 
@@ -30,6 +30,14 @@ with hitless.Client("echo", ["203.0.113.2"], key_file="site/application/echo.key
                     pass
                 client.release_spool()
                 raise SystemExit
+"""
+# It prints whether the first message is flagged.
+FLAG_READER = """
+import hitless
+with hitless.Client("echo", ["203.0.113.1", "203.0.113.2"], key_file="site/application/echo.key") as client:
+    while not (messages := [each for each in client.receive() if isinstance(each, hitless.Message)]):
+        pass
+    print(messages[0].maybe_seen)
 """
 
 
@@ -69,6 +77,27 @@ def test_it_is_offered_whole_once_that_machine_is_back(make_site: Callable[..., 
     eventually(lambda: not operator.spools("a") and not operator.spools("b"))
 
 
+def test_an_export_says_that_it_may_not_be_the_latest(make_site: Callable[..., Site]) -> None:
+    operator = _leave_the_latest_copy_on_a(make_site(settings=SOON))
+    output = operator.run("spool", "export", node="b")
+    assert "not known to be the latest" in output
+    lines = [json.loads(each) for each in output.splitlines() if each[0] == "{"]
+    assert [(base64.b64decode(each["payload"]), each["maybe_seen"]) for each in lines if "payload" in each] == [
+        (b"both", True)
+    ]
+
+
+@pytest.mark.xfail(shows="it has lost its flag")
+def test_a_marked_message_is_flagged_when_it_is_fed_back(make_site: Callable[..., Site]) -> None:
+    site = make_site()
+    operator = Operator(site)
+    operator.mailbox("import", stdin=json.dumps({**json.loads(line("marked")), "maybe_seen": True}) + "\n")
+    operator.mailbox("feed", "--all")
+    command = ("env", f"PYTHONPATH={BIN.parent / 'lib'}", sys.executable, "-c", FLAG_READER)
+    [flag] = site.office.start(*command, stdout=subprocess.PIPE).communicate(timeout=30)[0].split()
+    assert flag == "True", "it has lost its flag"
+
+
 def test_a_machine_that_was_given_up_returns_with_a_spool_for_the_operator(make_site: Callable[..., Site]) -> None:
     site = make_site(settings=SOON)
     operator = _leave_the_latest_copy_on_a(site)
@@ -79,7 +108,7 @@ def test_a_machine_that_was_given_up_returns_with_a_spool_for_the_operator(make_
     eventually(lambda: [each["late"] for each in site.b.status()["spools"]] == [True], 40)
     operator.await_protection()
     assert "LATE" in site.b.text("status")
-    lines = [json.loads(each) for each in operator.run("spool", "export", node="b").splitlines()]
+    lines = [json.loads(each) for each in operator.run("spool", "export", node="b").splitlines() if each[0] == "{"]
     assert [base64.b64decode(each["payload"]) for each in lines if "payload" in each] == [b"alone"]
     operator.run("spool", "remove", "--id", operator.spools("b")[0], node="b")
     eventually(lambda: not operator.spools("a") and not operator.spools("b"))

@@ -22,5 +22,5 @@ def test_a_spool_in_memory_can_be_exported(make_site):
     eventually(lambda: [each["state"] for each in gateway.status().get("spools", [])] == ["in-memory"], 30)
     exported = operator.run("spool", "export", "--id", operator.spools("a")[0])
     assert exported == operator.run("spool", "export")
-    heading, message = map(json.loads, exported.splitlines())
+    heading, message = (json.loads(each) for each in exported.splitlines() if not each.startswith("Spool "))
     assert (heading["messages"], base64.b64decode(message["payload"])) == (1, b"one")

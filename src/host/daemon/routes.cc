@@ -223,6 +223,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   server.AddCommand("/blocks/fetch", [&daemon](const AdminRequest&) { return FetchBlocks(daemon); });
   server.AddCommand("/spool/excerpt", std::bind_front(&ExcerptSpool, std::ref(daemon.gateway().spools())));
   server.AddCommand("/spool/releases", std::bind_front(&ListReleases, std::ref(daemon)));
+  server.AddCommand("/spool/seals", [&daemon](const AdminRequest&) { return ListSeals(daemon); });
   server.AddCommand("/spool/give-up", std::bind_front(&GiveUpMachine, std::ref(daemon)));
   AddMailboxCommands(server, daemon);
   using enum sctp::Directive;

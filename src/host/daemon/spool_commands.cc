@@ -39,6 +39,18 @@ AdminReply ListReleases(Daemon& daemon, const AdminRequest& request) {
   return {.body = {encoded.begin(), encoded.end()}, .content_type = "application/octet-stream"};
 }
 
+AdminReply ListSeals(Daemon& daemon) {
+  const auto seals = daemon.OnLoop([&daemon] {
+    const auto& node = daemon.gateway().node();
+    const bool has_state = node.role() == node::Role::kPrimary || node.role() == node::Role::kStandby;
+    return has_state ? node.releases().seals().all() : std::vector<mailbox::Seal>();
+  });
+  if (!seals) return AdminReply::Error(503, "the gateway's loop does not respond");
+  Bytes encoded;
+  Encoder{encoded}(*seals);
+  return {.body = {encoded.begin(), encoded.end()}, .content_type = "application/octet-stream"};
+}
+
 AdminReply GiveUpMachine(Daemon& daemon, const AdminRequest& request) {
   const auto body = nlohmann::json::parse(request.body, nullptr, /*allow_exceptions=*/false);
   if (!body.contains("machine") || !body["machine"].is_string())

@@ -18,11 +18,12 @@ with adoption a primary that misses half of its peers rightly gives way, and tha
 
 `sim.keeps_every_sack_on_one_of_two_disks` and every test that names a seed have `--settings varied`, and so play the same histories as before.
 
-Three more changes came from the first runs against the seal. Each has a planted history in `tests/promises_checker`.
+Four more changes came from the first runs against the seal. Each has a planted history in `tests/promises_checker`.
 
 | part | before | now | as strict? |
 | --- | --- | --- | --- |
 | `down_reported_twice` in `check.cc` | A second `Down` to any instance that commits | Two processes may each get one, if at least one has it from its own library after `Lost`. That happens when the lineage ends before a former owner hears of its deposition. | Yes for all that the guide promises. It is still found within one process, between workers of one generation, and when neither was told `Lost`. |
+| `up_reported_twice` in `check.cc` | A second `Up` to any instance that commits | Two processes may each get one, if one's commit of it was never accepted and that process was then told `Lost`. The guide gives a paused owner the events that its library had. | Yes for all that the guide promises. It is still found if both commits were accepted, within one process, and between workers of one generation. |
 | The order of a worker's tenures in `check.cc` | A tenure that had no live message was taken for one of the latest lineage, so a spool could be judged before the live messages that it follows. | A tenure whose process was told the end of that lineage belongs to a later one. | Yes. Only the order is corrected, and a spool that does come out of order is still found. |
 | The end of a run of `overlap.py` | It could end while a peer's dial waited for its timer, which was then called `dial_unfinished`. | The ledger's new `open_dial` holds the run, for up to 400 s if nothing else is missing. Its `open_at_the_peer` likewise waits for an idle peer's heartbeat, where the run used to end on `down_not_seen_by_peer`. A command's wrong answer in a script now fails the run too. | Stricter. The finding stays, and both judges make it. |
 

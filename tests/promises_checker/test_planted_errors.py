@@ -431,3 +431,23 @@ def test_the_ledger_misses_a_down_that_only_the_application_has_had():
     assert run.findings_of_the_ledger() == {"open_at_the_peer"}
     run.add("peer", DOWN, aux=1)
     assert run.findings_of_the_ledger() == set()
+
+
+@pytest.mark.parametrize("error", [None, "both accepted", "one process", "one generation"])
+def test_an_up_comes_to_two_instances_only_if_a_loss_leaves_one_commit_unaccepted(error):
+    run = Run()
+    run.mode = "worker" if error == "one generation" else "twin"
+    run.resume("app1")
+    run.add("app1", COMMIT, aux=1)
+    if error == "both accepted":
+        run.add("app1", ACCEPTED, id=1)
+    run.add("app1", LOST)
+    successor = "app1" if error == "one process" else "app2"
+    run.resume(successor, stream=1)
+    run.add(successor, UP, flags=MAYBE_SEEN)
+    run.add(successor, COMMIT, aux=1)
+    run.add(successor, ACCEPTED, id=1)
+    if error == "one generation":
+        run.logs["app1"].insert(2, Record(time=1, conn=CONN, type=RECEIVE, id=7, name=LINEAGE | 7))
+        run.logs[successor].append(Record(time=run.time + 1, conn=CONN, type=RECEIVE, id=8, name=LINEAGE | 8))
+    assert ("up_reported_twice" in run.findings()) == bool(error)

@@ -32,7 +32,8 @@ The random storms had no single gateway, and seldom cut the power twice within t
 | The 14 earlier reproducers of losses and repeats | 286dd040 | 14 | 3 first had to be taught the WAL's new file names. |
 | `--sealing`, 18 scripts, and 8 more that spool a WAL again | a6d8c4dc | 26 | |
 | 15 storms on a single gateway, and 9 with wipes | a6d8c4dc | 24 | |
-| STORMS |
+| 18 storms, from seed 900 | a6d8c4dc | 18 | |
+| 96 storms, from seed 300 | 666cbb97 | 91 | Seed 323. In 3 a notice came back to its sender, flagged, which is the known issue. In 1 a paused owner got an `Up` that its successor had had, which the guide allows. |
 
 The first 21 scripts were weak: the library's buffer held the backlog, so little came from a spool. The later ones have a small buffer, and kill the application.
 The changes of the judges are in [their list](changed-tests-3.0.0-checker.md).

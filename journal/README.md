@@ -26,6 +26,10 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [exec-sequence-numbers](exec-sequence-numbers.md): Stream sequence numbers go on for a successor.
 - [notices-that-came-twice](notices-that-came-twice.md): Failure notices that came twice, or for a send that arrived.
 - [bug-trials-with-thousands-of-peers](bug-trials-with-thousands-of-peers.md): Why a short cut cost a minute of protection.
+- [cost-of-the-redesigns](cost-of-the-redesigns.md): What these designs cost, and where the speed work begins.
+- [breaking-the-seal](breaking-the-seal.md) and [breaking-the-receipts](breaking-the-receipts.md): What testers who had not written them found.
+- [changed-tests-3.0.0](changed-tests-3.0.0.md): The tests that changed, and who checked them.
+- [open-after-the-redesigns](open-after-the-redesigns.md): The causes of what is still open, and the leads.
 
 ## Earlier decisions
 

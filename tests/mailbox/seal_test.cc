@@ -267,6 +267,35 @@ TEST_F(Sealing, FileThatGoesMissingEverywhereIsDamagedAndTheOlderCopyFillsIn) {
   EXPECT_THAT(Read(), Contains("one"));
 }
 
+// The file goes as soon as the log says that its release is settled, and before that fact is on a disk.
+// Fails with: nothing was lost
+TEST_F(Sealing, KnownBugSpoolIsNotCalledDamagedIfItsPrimaryDiesJustAfterTheRelease) {
+  constexpr Lineage kLast{.cluster_id = 1, .first_epoch = {9}};
+  SetRoll({.lineage = kFirst, .last = {kB}});
+  SpoolHere(Named(latest, {kB}), 20);
+  application->Receive();
+  ASSERT_THAT(Read(), Contains("two"));
+  b().gate_shut = true;
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run(20ms);
+  b().gate_shut = false;
+  b().Turn(now);
+  b().gate_shut = true;
+  Run(200ms);
+
+  const Bytes synced = Named({b().replicated().begin(), b().replicated().end()}, {kB});
+  sim::SpoolFolder folder = b().folder;
+  Reboot(1);
+  b().folder = std::move(folder);
+  b().roll = Roll({{.lineage = kFirst, .last = {kB}}, {.lineage = kSecond, .last = {kB}}});
+  b().Serve(now, kLast, kLast.first_epoch);
+  b().spooled_index = 5;
+  b().Spool(now, kSecond, kSecond.first_epoch, synced, /*exact=*/false);
+  Succeed();
+  Run(2s);
+  EXPECT_THAT(application->Receive(), Not(Contains(EndsWith("damaged")))) << "nothing was lost";
+}
+
 // The second lineage's primary recorded the release alone, and its mate has begun a third.
 TEST_F(Sealing, NothingIsOfferedWhileALaterLineageMayHoldItsRelease) {
   constexpr Lineage kLast{.cluster_id = 1, .first_epoch = {9}};

@@ -23,7 +23,6 @@ The primary should write the machines that it awaits into the roll. To let every
 
 - After a lineage has ended, `hitless mailbox export` says `whole` and lists nothing, while the earlier list is in spools that it does not name.
 - A pair that has lost the last WAL file of one machine is told `damaged`, though the other disk has everything.
-- By reading, a power cut between a spool's removal and the sync of its release could give a needless `damaged` too.
 - Under `--finished-by rest`, a program with effects and a backlog had 2,996 messages set aside, of which 2,993 were done.
 - Fragments of one message that are split with a machine which was given up are no longer joined, and no test shows that.
 - No test fails without the fix of the standby's admission, since its seed has been redrawn. It needs a scripted history.

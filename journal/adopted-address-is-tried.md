@@ -34,3 +34,8 @@ A way first failed if its own address had three answers and the mate's none. Wit
 - No trial is made beside a mate of 2.0.1. That version takes a failure of a check that it does not know as a reason to refuse a switchover, which would stop an upgrade half-way.
 
 **Tests.** `MatesAddress.*`, and `tests/operations/test_adopted_address.py` on real hosts, with adoption and with shadowing.
+
+## A trial that is broken off
+
+A command waited for its trial only until that had ended or been broken off. A pause of some tens of milliseconds lets the loan of the address lapse, so `drain` then went ahead
+into a machine that could not adopt: once in 48 runs on overloaded cores. The request now stays open until a trial has run to its end, for up to 3 s, and 48 more such runs passed.

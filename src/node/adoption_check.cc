@@ -45,6 +45,7 @@ bool AdoptionCheck::IsProven() const {
 
 void AdoptionCheck::AskForTrial() {
   requested_at_ = context_.watch.awake();
+  owes_trial_ = true;
   next_trial_at_ = looked_at_ = kLongAgoAwake;
   if (state_ == State::kOnTrial) Begin(State::kOnTrial);  // What it has found so far is older than the request.
 }
@@ -165,6 +166,7 @@ void AdoptionCheck::End(Evidence found) {
   next_trial_at_ = now + pause_;
   evidence_ = has_passed ? Evidence::kSound : std::max(evidence_, found);
   if (has_passed) proven_at_ = now;
+  owes_trial_ = false;
   state_ = State::kIdle;
   Abandon();
 }
@@ -183,8 +185,7 @@ pair::Finding AdoptionCheck::finding() const {
   if (!is_needed_ || !context_.mate.alive()) return {};
   const Duration age = context_.watch.AwakeSince(proven_at_);
   // A command that has asked for a trial waits while this is a flaw. Otherwise it must not bar planned work.
-  const bool is_awaited = HasTrials() && next_trial_at_ == kLongAgoAwake && proven_at_ < requested_at_ &&
-                          context_.watch.AwakeSince(requested_at_) < kPromisedStall;
+  const bool is_awaited = HasTrials() && owes_trial_ && context_.watch.AwakeSince(requested_at_) < kPromisedStall;
   if (evidence_ == Evidence::kFailed) return {kFailed, age, kAdoptionProofLasts};
   return {IsProven() ? kPassed : is_awaited ? kUntested : kNothingToTest, age, kAdoptionProofLasts};
 }

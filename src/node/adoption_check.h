@@ -69,6 +69,7 @@ class AdoptionCheck {
   Evidence evidence_ = Evidence::kSound;
   AwakeTime proven_at_ = kLongAgoAwake;
   AwakeTime requested_at_ = kLongAgoAwake;
+  bool owes_trial_ = false;  // None has run to its end since the request.
   AwakeTime next_trial_at_ = kLongAgoAwake;
   Duration pause_{};  // before that
 };

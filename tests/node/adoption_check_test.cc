@@ -110,6 +110,18 @@ TEST_P(MatesAddress, OperatorsRequestShowsANewFaultAndItsRepairAtOnce) {
   EXPECT_TRUE(Says("protected", 1s));
 }
 
+TEST_P(MatesAddress, OperatorsRequestStaysOpenWhenItsTrialIsBrokenOff) {
+  AddPeers(1);
+  site_.Run(3s);
+  BreakWayIn();
+  site_.pair.AskForTrials(GetParam());
+  ASSERT_TRUE(site_.Ever([&] { return site_.pair.announced_by[Index(Other(GetParam()))] == GetParam(); }, 1s));
+  site_.pair.PauseBoth(60ms);  // The loan of the address lapses.
+  site_.Run(50ms);
+  EXPECT_FALSE(site_.Ever([&] { return site_.verdict().AllowsStopping(Other(GetParam())); }, 2s));
+  ExpectFailure();
+}
+
 TEST_P(MatesAddress, TrialsThatFailGrowRarerButFindTheRepair) {
   BreakWayIn();
   AddPeers(1);

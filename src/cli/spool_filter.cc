@@ -110,7 +110,7 @@ bool SpoolFilters::MayBeStale(const spool::Index& index) const {
   const auto is_here = [&](spool::SpoolId id) {
     return id == index.label.id || std::ranges::count(spools_, id, &spool::Spool::id) > 0;
   };
-  return !std::ranges::all_of(share->spools | std::views::take(share->read), is_here);
+  return !std::ranges::all_of(std::span(share->spools).first(share->read), is_here);
 }
 
 spool::Selection SpoolFilters::SelectAmongCopiesOf(const spool::Index& index) const {

@@ -56,7 +56,10 @@ class OverlappingSteps(Faults):
 
     def awaits(self, node, *machines):
         """That primary names just these machines, and goes on waiting for them."""
-        is_named = lambda: sorted(self.site.status[node].get("spools_wait_for", ())) == list(machines)
+
+        def is_named():
+            return sorted(self.site.status[node].get("spools_wait_for", ())) == list(machines)
+
         time.sleep(0.2)  # until the status has caught up
         self.wait_for(f"{node} to wait for {machines}", is_named, 30)
         time.sleep(1)
@@ -64,9 +67,13 @@ class OverlappingSteps(Faults):
 
     def drained(self, node):
         """That primary waits for nobody, and its spools have been released."""
-        is_drained = lambda s: s.get("role") == "primary" and not s["spools"] and not s["spools_wait_for"]
+
+        def is_drained():
+            status = self.site.status[node]
+            return status.get("role") == "primary" and not status["spools"] and not status["spools_wait_for"]
+
         time.sleep(1)  # until it has listed them
-        self.wait_for("the release", lambda: is_drained(self.site.status[node]), 30)
+        self.wait_for("the release", is_drained, 30)
 
     def wipe(self):
         self.crash("arbiter")

@@ -1,6 +1,6 @@
 # What is open after the redesigns of 3.0.0
 
-No known bug loses a message now, but some repeat a notice or answer too cautiously. This entry has what is known of each cause, and the leads that have no row yet.
+No listed bug loses a message now, but two can repeat one or its notice, and four give a wrong answer. This entry has what is known of each cause, and the leads that have no row yet.
 [docs/known-issues.md](../docs/known-issues.md) is the list itself.
 
 ## Three seeds that fail within ordinary tests
@@ -24,6 +24,22 @@ The primary should write the machines that it awaits into the roll. To let every
 `test_a_verdict_of_loss_stands_while_the_only_peer_seems_silent` failed once in a full run, and passed 24 times of 24 by itself. The first guess was a race in the test, and was wrong.
 Polled every 10 ms beside other work, the verdict went from "unprotected" back to "protected" in 3 of 120 runs of 2.0.1, and in 6 of 120 of this version. In one of each it had already named `standby-loss`, which is what fails the test.
 Nearly all of those runs were first blamed for `standby-some-peers`, so the loss's tally may start again when the peer answers after a silence. The test is unchanged.
+
+## The outside check of 58d9c098
+
+| run | result |
+| --- | --- |
+| `run.py` with `adoption twins workers exec exec-twins upgrade rated`, 40 s each, seed 9101 | All 7 passed, with 118 faults. The worst stall at the rated load was 302 ms. |
+| `selftest` | It failed with that `seconds=40`, which shuffles its two steps, and missed one planted loss. As it is written, with seed 9102, it passed. |
+| `overlap.py --sealing` | 18 of 18 passed. |
+| `overlap.py --seed 400 --runs 84` | 82 passed. |
+
+- **Seed 458 is not traced.** With intact disks and no machine given up, a spool of 6 messages and 51 sends was left as `late`, so the run never settled. The ledger missed no message.
+- **Seed 409 looks like an error of `check.cc`,** which reported two undone commits and their messages lost. The ledger found nothing, and both tenures' last checkpoints were shown to successors.
+  `HasWitness` lets a tenure that had no live message stand for any lineage, and this run had two of those. The checker is not mended.
+
+With the batches in [breaking-the-seal](breaking-the-seal.md), 281 of 300 runs on four commits passed both judges. The ledger found no lost message and no repeat of a confirmed one in any.
+No sweep of fresh seeds, no mutants and no sanitizers have run on the new code.
 
 ## Leads
 

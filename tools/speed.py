@@ -27,6 +27,8 @@ import time
 import tomllib
 from pathlib import Path
 
+import core_time
+import phases
 import thread_loads
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -126,9 +128,14 @@ def watch_threads(drill, status, options):
         thread_loads.start_profile([each for each in threads if each.name == name], end_s - begin_s, file)
         for name, file in files.items()
     ]
+    cores = {name: thread_loads.cores_of(threads, name) for name in ("ab" if options.table else "")}
+    stacks = {name: (options.keep or status.parent) / f"{name}.perf" for name in cores}
+    recorders += [core_time.start(cores[name], end_s - begin_s, stacks[name]) for name in cores]
     text = "\n  " + thread_loads.measure(threads, end_s - begin_s)
     for program in (*recorders, drill):
         program.wait()
+    for name, file in stacks.items():
+        text += f"\n  {name}: {core_time.shares(file, len(cores[name]) * (end_s - begin_s))}"
     return text + "".join(f"\n  {name}: {thread_loads.top_of_profile(files[name], options.top)}" for name in files)
 
 
@@ -154,7 +161,8 @@ def play(trial, options, folder):
     ]
     command += ["--lean", WITNESSES] if kind in ("steady", "struck") else []
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
-    command += ["--keep", options.keep / trial] if options.keep else []
+    run = (options.keep or folder) / trial
+    command += ["--keep", run] if options.keep or options.table else []
     command += ["--lean", options.real_peers, "--status", folder / "status"] if kind == "ten" else []
     with open(folder / "output", "w") as output:
         drill = subprocess.Popen(list(map(str, command)), stdout=output, stderr=subprocess.STDOUT)
@@ -163,7 +171,8 @@ def play(trial, options, folder):
     judged = json.loads(report.read_text()) if report.exists() else {}
     if "by_direction" not in judged:
         return line + repr((folder / "output").read_text()[-100:]) + threads
-    return line + summary(judged) + (carried(judged) if kind == "ten" else "") + threads
+    line += summary(judged) + (carried(judged) if kind == "ten" else "") + threads
+    return line + (f"\n  {phases.describe(run)}" if options.table else "")
 
 
 def main():
@@ -178,11 +187,12 @@ def main():
     ten.add_argument("--real-peers", type=int, default=4, help="the others are lean")
     ten.add_argument("--watch", type=float, nargs=2, default=(2.7, 5.2), metavar="S", help="when to measure threads")
     ten.add_argument("--profile", action="append", default=[], metavar="THREAD", help="such as a:loop; needs perf")
+    ten.add_argument("--table", action="store_true", help="adds what the cores did, and tools/phases.py; needs perf")
     ten.add_argument("--top", type=int, default=12, help="how many functions of each profile")
     parser.add_argument("trials", nargs="+", metavar="TRIAL")
     options = parser.parse_args()
     for trial in options.trials:
-        with tempfile.TemporaryDirectory() as folder:
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
             print(trial, play(trial, options, Path(folder)), flush=True)
 
 

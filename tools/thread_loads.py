@@ -1,6 +1,7 @@
 """Measures how busy the threads of a running drill are, and profiles some of them."""
 
 import contextlib
+import os
 import re
 import subprocess
 import time
@@ -47,11 +48,13 @@ def threads_of(drill: int) -> list[Thread]:
     return threads
 
 
-def _run_times_s(threads: list[Thread]) -> dict[Thread, float]:
+def _times_s(threads: list[Thread]) -> dict[Thread, tuple[float, float]]:
+    """How long each has run, and how long it has waited for a core."""
     times = {}
     for thread in threads:
         with contextlib.suppress(OSError):
-            times[thread] = int(Path(f"/proc/{thread.id}/task/{thread.id}/schedstat").read_text().split()[0]) / 1e9
+            ran, queued, _ = Path(f"/proc/{thread.id}/task/{thread.id}/schedstat").read_text().split()
+            times[thread] = int(ran) / 1e9, int(queued) / 1e9
     return times
 
 
@@ -62,14 +65,21 @@ def _show(loads: list[float]) -> str:
 
 
 def measure(threads: list[Thread], seconds: float) -> str:
-    """In percent of a core, by name."""
-    began, before = time.monotonic(), _run_times_s(threads)
+    """In percent of a core, by name. A loop also has its wait for a core, after a plus; for the rest it slept."""
+    began, before = time.monotonic(), _times_s(threads)
     time.sleep(seconds)
     seconds = time.monotonic() - began
-    loads = defaultdict(list)
-    for thread, after in _run_times_s(list(before)).items():
-        loads[thread.name].append(100 * (after - before[thread]) / seconds)
-    return " ".join(f"{name} {_show(each)}" for name, each in sorted(loads.items()) if sum(each) >= _LEAST_SHOWN)
+    loads, waits = defaultdict(list), defaultdict(str)
+    for thread, (ran, queued) in _times_s(list(before)).items():
+        loads[thread.name].append(100 * (ran - before[thread][0]) / seconds)
+        if thread.name.endswith(":loop"):
+            waits[thread.name] = f"+{100 * (queued - before[thread][1]) / seconds:.0f}"
+    shown = sorted(name for name, each in loads.items() if sum(each) >= _LEAST_SHOWN)
+    return " ".join(f"{name} {_show(loads[name])}{waits[name]}" for name in shown)
+
+
+def cores_of(threads: list[Thread], machine: str) -> set[int]:
+    return set().union(*(os.sched_getaffinity(each.id) for each in threads if each.name.startswith(f"{machine}:")))
 
 
 def start_profile(threads: list[Thread], seconds: float, file: Path) -> "subprocess.Popen[bytes]":

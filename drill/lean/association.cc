@@ -12,6 +12,9 @@ constexpr uint16_t kHeartbeatInformation = 1;
 constexpr size_t kInitValue = 16;
 constexpr size_t kMostGaps = 64;
 constexpr uint8_t kMissesToResend = 3;
+// Messages that did not have to wait share a packet only if they fell due within one such slot. So the player's slow
+// rounds do not make the load easier than a prompt peer's.
+constexpr Nanoseconds kBundlingSlot = 250'000;
 constexpr Nanoseconds kRedialAfter = 100 * kMillisecond;
 
 struct Information {
@@ -119,6 +122,12 @@ void Association::OnPacket(in_addr_t from, Bytes packet) {
   });
 }
 
+Nanoseconds Association::next_timer() const {
+  Nanoseconds next = std::min(retransmit_at_, sack_at_);
+  for (const Path& path : paths_) next = std::min(next, is_up() ? path.heartbeat_at : kNever);
+  return next;
+}
+
 void Association::ExpireTimers() {
   if (retransmit_at_ <= host_.now) {
     if (state_ == State::kClosed) return Dial();
@@ -142,7 +151,12 @@ void Association::Flush() {
     if (outstanding_[offset].fate == Outstanding::kLost) Transmit(offset, ChoosePath(outstanding_[offset].path + 1));
   }
   const auto fits = [&](const peer::Entry& message) { return flight_ == 0 || flight_ + message.size <= peer_window_; };
+  std::optional<Nanoseconds> slot;
   for (; !waiting_.empty() && flight_ < congestion_window_ && fits(waiting_.front()); waiting_.pop_front()) {
+    if ((waiting_.front().flags & peer::kWaited) == 0) {
+      if (slot && slot != waiting_.front().due_ns / kBundlingSlot) host_.port.EndPacket();
+      slot = waiting_.front().due_ns / kBundlingSlot;
+    }
     host_.Record(Kind::kSent, waiting_.front());
     outstanding_.push_back({waiting_.front(), host_.now, next_sent_[waiting_.front().stream]++});
     ++lost_;

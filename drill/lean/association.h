@@ -16,6 +16,7 @@ class Association {
 
   bool is_up() const { return state_ == State::kEstablished; }
   size_t queued() const { return waiting_.size(); }
+  Nanoseconds next_timer() const;
 
   void Dial();
   void Offer(const peer::Entry& message);

@@ -14,7 +14,7 @@ namespace {
 using peer::Kind;
 
 // While there is traffic it looks this often, and nobody pays for waking it. Half of this adds to every wait.
-constexpr Nanoseconds kRound = 250'000;
+constexpr Nanoseconds kRound = kMillisecond;
 constexpr Nanoseconds kTimerStep = 5 * kMillisecond;
 constexpr size_t kDialsPerStep = 64;
 constexpr int kBatchesPerRound = 8;
@@ -39,8 +39,9 @@ Player::Player(Host& host, std::istream& table, const std::string& schedule)
     std::istringstream list(addresses);
     for (std::string address; std::getline(list, address, ',');) remotes.push_back(inet_addr(address.c_str()));
     by_index_[index] = by_port_[local_port] =
-        &members_.emplace_back(Member{{host, index, local_port, remote_port, remotes}});
+        &members_.emplace_back(Member{{host, index, local_port, remote_port, remotes}, members_.size()});
   }
+  timers_.assign(members_.size(), kNever);
 }
 
 void Player::Run() {
@@ -64,21 +65,28 @@ void Player::Round() {
   }
   Play();
   if (!touched_.empty()) busy_at_ = host_.now;
-  if (host_.now >= timers_at_) {
-    timers_at_ = host_.now + kTimerStep;
-    const size_t goal = opening_ ? std::min(members_.size(), dialled_ + kDialsPerStep) : 0;
-    while (dialled_ < goal) members_[dialled_++].association.Dial();
-    for (Member& member : members_) {
-      member.association.ExpireTimers();
-      Touch(member);
-    }
-  }
+  if (host_.now >= timers_at_) ExpireTimers();
   for (Member* member : touched_) {
     member->touched = false;
     member->association.Flush();
+    timers_[member->place] = member->association.next_timer();
   }
   touched_.clear();
   host_.port.Flush();
+}
+
+void Player::ExpireTimers() {
+  timers_at_ = host_.now + kTimerStep;
+  for (const size_t goal = opening_ ? std::min(members_.size(), dialled_ + kDialsPerStep) : 0; dialled_ < goal;) {
+    Member& member = members_[dialled_++];
+    member.association.Dial();
+    Touch(member);
+  }
+  for (size_t place = 0; place < timers_.size(); ++place) {
+    if (timers_[place] > host_.now) continue;
+    members_[place].association.ExpireTimers();
+    Touch(members_[place]);
+  }
 }
 
 void Player::Wait() {

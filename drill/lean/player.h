@@ -20,10 +20,12 @@ class Player {
  private:
   struct Member {
     Association association;
+    size_t place;
     bool touched = false;
   };
 
   void Round();
+  void ExpireTimers();
   void Wait();
   void Touch(Member& member);
   void Play();
@@ -33,6 +35,7 @@ class Player {
 
   Host& host_;
   std::deque<Member> members_;
+  std::vector<Nanoseconds> timers_;  // each member's next, apart so that a look at all of them is cheap
   std::vector<Member*> by_port_ = std::vector<Member*>(1 << 16);
   std::unordered_map<uint32_t, Member*> by_index_;
   std::vector<Member*> touched_;

@@ -10,26 +10,29 @@ Messages have their median wait and their p99. The last line says which associat
 import json
 import sys
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 from timeline import MS, RECEIVED, RECORD
 
+Array = npt.NDArray[Any]
 DIALED, UP = 32, 33
 RAMP_NS = 2500 * MS
 LATE_NS = 50 * MS
 BUSIEST = 100
 
 
-def records_in(folder: Path) -> np.ndarray:
+def records_in(folder: Path) -> Array:
     return np.concatenate([np.fromfile(path, RECORD) for path in folder.glob("*.record")])
 
 
-def finishing(times_ns: np.ndarray) -> str:
+def finishing(times_ns: Array) -> str:
     return "/".join(f"{each / MS:.0f}" for each in np.percentile(times_ns, (50, 90, 100))) if len(times_ns) else "-"
 
 
-def waits(ways: dict[str, np.ndarray], begin: int, end: int) -> str:
-    def show(messages: np.ndarray) -> str:
+def waits(ways: dict[str, Array], begin: int, end: int) -> str:
+    def show(messages: Array) -> str:
         chosen = messages[(messages["due"] >= begin) & (messages["due"] < end)]
         figures = np.percentile(chosen["at"] - chosen["due"], (50, 99)) if len(chosen) else ()
         return "/".join(f"{each / MS:.1f}" for each in figures)
@@ -37,12 +40,12 @@ def waits(ways: dict[str, np.ndarray], begin: int, end: int) -> str:
     return " ".join(f"{name} {show(messages)}" for name, messages in ways.items())
 
 
-def last_of_each_association(messages: np.ndarray) -> np.ndarray:
+def last_of_each_association(messages: Array) -> Array:
     newest_first = messages[np.argsort(-messages["at"])]
     return newest_first[np.unique(newest_first["association"], return_index=True)[1]]
 
 
-def stragglers(caught_up: np.ndarray, everything: np.ndarray, inbound: np.ndarray) -> str:
+def stragglers(caught_up: Array, everything: Array, inbound: Array) -> str:
     """The last hundredth: how many of them are among the busiest, and how many waited for a peer to send."""
     last = caught_up[np.argsort(-caught_up["at"])][: len(caught_up) // 100 + 1]
     busy = np.isin(last["association"], np.argsort(-np.bincount(everything["association"]))[:BUSIEST])

@@ -28,6 +28,23 @@ TEST(TcbTable, IdsThatShareAShortcutAreToldApart) {
   EXPECT_EQ(table.Find({1})->id, AssociationId{1});
 }
 
+TEST(TcbTable, IdFindsTheShardOfItsTagThoughAnotherSharesItsSlot) {
+  constexpr uint64_t kOther = 1 + (3 << 20) + (1 << 17);
+  constexpr size_t kShards = 12;
+  ASSERT_NE(ShardOfTag({1}, kShards), ShardOfTag({kOther}, kShards));
+  TcbTable table;
+  Put(table, kOther);
+  EXPECT_EQ(table.directory()->ShardOf({kOther}, kShards), ShardOfTag({kOther}, kShards));
+  Put(table, 1);
+  for (const uint32_t id : {uint64_t{1}, kOther}) EXPECT_EQ(table.ShardOf({id}, kShards), ShardOfTag({id}, kShards));
+  table.Erase({kOther});
+  EXPECT_EQ(table.directory()->ShardOf({1}, kShards), std::nullopt);
+  EXPECT_EQ(table.ShardOf({1}, kShards), ShardOfTag({1}, kShards));
+  table.Erase({1});
+  Put(table, kOther);
+  EXPECT_EQ(table.directory()->ShardOf({kOther}, kShards), ShardOfTag({kOther}, kShards));
+}
+
 TEST(TcbTable, RecencySurvivesTheErasingOfOthers) {
   TcbTable table;
   for (uint64_t id = 1; id <= 5; ++id) Put(table, id);

@@ -10,18 +10,9 @@
 
 namespace hitless::sctp {
 
-// An association's shard depends only on its id modulo this.
-inline constexpr size_t kIdsPerRoundOfShards = 256;
-
-inline size_t ShardOf(AssociationId id, size_t shards) {
-  // Neighbours get different shards, and the ids of one worker's share are spread over all.
-  constexpr size_t kStride = 157;
-  return id.value * kStride % kIdsPerRoundOfShards * shards / kIdsPerRoundOfShards;
-}
-
 // Owns one object for each association, at a fixed address. A message looks its association up a dozen times, so there
 // is a shortcut before the hash map. Ids are handed out in order, and their low bits seldom collide.
-// Ids with the same shortcut have the same shard, so each shard may Find its own while the others do.
+// Find changes nothing, so any number of threads may call it at once.
 template <typename T>
 class IdMap {
  public:
@@ -37,18 +28,20 @@ class IdMap {
 
   // It must not be there yet.
   T& Add(AssociationId id, std::unique_ptr<T> object) {
-    if (++size_ * shards_ > shortcuts_.size() && shortcuts_.size() < kMostShortcuts) DoubleShortcuts();
-    ShortcutTo(id) = {id, object.get()};
+    // A shard's ids are uneven, and one that misses its shortcut never gets it.
+    if (++size_ * shards_ * 3 / 2 > shortcuts_.size() && shortcuts_.size() < kMostShortcuts) DoubleShortcuts();
+    if (!ShortcutTo(id).object) ShortcutTo(id) = {id, object.get()};
     return *(objects_[id] = std::move(object));
   }
   void Erase(AssociationId id) {
     if (!Find(id)) return;
     --size_;
-    ShortcutTo(id) = {};
+    if (ShortcutTo(id).id == id) ShortcutTo(id) = {};
     objects_.Erase(id);
   }
 
  private:
+  static constexpr size_t kFewestShortcuts = 256;
   static constexpr size_t kMostShortcuts = 131072;
 
   struct Shortcut {
@@ -58,7 +51,6 @@ class IdMap {
 
   [[gnu::noinline]] T* FindTheLongWay(AssociationId id) const {
     const std::unique_ptr<T>* const found = objects_.Find(id);
-    if (found) ShortcutTo(id) = {id, found->get()};
     return found ? found->get() : nullptr;
   }
   void DoubleShortcuts() {
@@ -66,11 +58,12 @@ class IdMap {
       if (shortcut.object) ShortcutTo(shortcut.id) = shortcut;
     }
   }
-  Shortcut& ShortcutTo(AssociationId id) const { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
+  const Shortcut& ShortcutTo(AssociationId id) const { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
+  Shortcut& ShortcutTo(AssociationId id) { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
 
   size_t shards_;
   SplitMap<AssociationId, std::unique_ptr<T>> objects_;
-  mutable std::vector<Shortcut> shortcuts_{kIdsPerRoundOfShards};
+  std::vector<Shortcut> shortcuts_{kFewestShortcuts};
   size_t size_ = 0;
 };
 

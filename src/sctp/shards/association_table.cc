@@ -85,7 +85,7 @@ void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
   if (deals_) return;
   for (size_t index = 0; index < shards_.size(); ++index) {
     LookAhead<const Tcb> own;
-    for (const Tcb* tcb : tcbs) own.Add(ShardOf(tcb->id, shards_.size()) == index ? tcb : nullptr);
+    for (const Tcb* tcb : tcbs) own.Add(IndexFor(tcb->id) == index ? tcb : nullptr);
     shards_[index]->ExpectPackets(own);
   }
 }
@@ -99,7 +99,7 @@ void AssociationTable::ExpectSends(std::span<const AssociationId> ids) const {
   if (deals_) return;
   for (size_t index = 0; index < shards_.size(); ++index) {
     absl::InlinedVector<AssociationId, kLookAhead> own;
-    std::ranges::copy_if(ids, std::back_inserter(own), [&](auto id) { return ShardOf(id, shards_.size()) == index; });
+    std::ranges::copy_if(ids, std::back_inserter(own), [&](auto id) { return IndexFor(id) == index; });
     shards_[index]->ExpectSends(own);
   }
 }

@@ -7,7 +7,7 @@
 
 namespace hitless::sctp {
 
-// The living associations, divided among shards by their ids. All of this is for the loop; Shard has the model.
+// The living associations, divided among shards by their tags. All of this is for the loop; Shard has the model.
 class AssociationTable final : private Shard::Owner {
  public:
   AssociationTable(Common& common, const Outlets& outlets, std::function<void(AssociationId)> on_closed);
@@ -60,7 +60,8 @@ class AssociationTable final : private Shard::Owner {
     std::bitset<32768> ids;  // by their low bits
   };
 
-  Shard& ShardFor(AssociationId id) const { return *shards_[ShardOf(id, shards_.size())]; }
+  size_t IndexFor(AssociationId id) const { return store_.table().ShardOf(id, shards_.size()); }
+  Shard& ShardFor(AssociationId id) const { return *shards_[IndexFor(id)]; }
   void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) override;
   void NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault);
   void Report(const Tcb& tcb, const Ending& ending) const;

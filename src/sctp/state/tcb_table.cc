@@ -4,12 +4,6 @@
 
 namespace hitless::sctp {
 
-const Tcb* TcbTable::FindAndRemember(uint64_t identity_key) const {
-  const auto* const found = by_key_.Find(identity_key);
-  if (found) RecentPlaceOf(identity_key) = {identity_key, *found};
-  return found ? *found : nullptr;
-}
-
 const Tcb* TcbTable::FindByEndpoint(const PeerEndpoint& endpoint) const {
   const auto* const found = by_endpoint_.Find(endpoint);
   return found ? *found : nullptr;
@@ -56,6 +50,7 @@ Tcb& TcbTable::Put(const Image& image) {
   Tcb* tcb = Find(image.control.id);
   if (tcb) {
     Unindex(*tcb);
+    directory_->Erase(tcb->id);  // A collision of handshakes may change its tag, but only before it is up.
     tcb->place = std::exchange(*tcb, Tcb(image)).place;
   } else {
     tcb = &by_id_.Add(image.control.id, std::make_unique<Tcb>(image));
@@ -64,6 +59,7 @@ Tcb& TcbTable::Put(const Image& image) {
     ids_.insert(tcb->id);
   }
   Index(*tcb);
+  directory_->Add(tcb->id, ShardKey::Of(tcb->identity.local_tag));
   return *tcb;
 }
 
@@ -80,6 +76,7 @@ void TcbTable::Erase(AssociationId id) {
   touches_.pop_back();
   Unindex(tcb);
   ids_.erase(id);
+  directory_->Erase(id);
   by_id_.Erase(id);
 }
 
@@ -113,7 +110,6 @@ void TcbTable::Unindex(const Tcb& tcb) {
   by_key_.Erase(tcb.identity.key());
   const PeerEndpoint origin = PeerEndpoint::Of(tcb.identity, tcb.peer.origin);
   if (FindByFormerEndpoint(origin) == &tcb) by_former_endpoint_.Erase(origin);
-  RecentPlaceOf(tcb.identity.key()) = {};
   for (const PeerAddress& address : tcb.addresses.list) {
     const PeerEndpoint endpoint = PeerEndpoint::Of(tcb.identity, address.ip);
     address.confirmed ? by_endpoint_.Erase(endpoint) : by_unconfirmed_.Erase({endpoint, tcb.identity.peer_tag.value});

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "sctp/containers/id_map.h"
+#include "sctp/state/shard_directory.h"
 #include "sctp/state/tcb.h"
 
 namespace hitless::sctp {
@@ -26,15 +27,14 @@ struct PeerEndpoint {
   }
 };
 
-// Owns the TCBs, each at a fixed address, and finds them in every way that is needed.
+// Owns the TCBs, each at a fixed address, and finds them in every way that is needed. To find one changes nothing.
 class TcbTable {
  public:
   const Tcb* Find(AssociationId id) const { return by_id_.Find(id); }
   Tcb* Find(AssociationId id) { return const_cast<Tcb*>(std::as_const(*this).Find(id)); }
-  // A packet is looked up ahead of its turn, for its share and for its reading. Only the first of those hashes its key.
   const Tcb* FindByKey(uint64_t identity_key) const {
-    const RecentKey& recent = RecentPlaceOf(identity_key);
-    return recent.key == identity_key && recent.tcb ? recent.tcb : FindAndRemember(identity_key);
+    const auto* const found = by_key_.Find(identity_key);
+    return found ? *found : nullptr;
   }
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint) const;
   // The same, or else one that has only named that endpoint, if its peer has this tag.
@@ -43,6 +43,13 @@ class TcbTable {
   const Tcb* FindByFormerEndpoint(const PeerEndpoint& endpoint) const;
   // Whether an association has this tag and port of ours, whatever its peer's port is.
   bool HasOwnHalfOf(const Identity& identity) const { return by_key_.Find(OwnHalf(identity.key())) != nullptr; }
+  // It is any shard for an association that does not exist.
+  size_t ShardOf(AssociationId id, size_t shards) const {
+    if (const std::optional<size_t> shard = directory_->ShardOf(id, shards)) return *shard;
+    const Tcb* const tcb = Find(id);
+    return tcb ? ShardOfTag(tcb->identity.local_tag, shards) : 0;
+  }
+  std::shared_ptr<const ShardDirectory> directory() const { return directory_; }  // for other threads
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
@@ -91,23 +98,15 @@ class TcbTable {
     bool operator()(uint64_t stored, OwnHalf sought) const { return OwnHalf(stored).value == sought.value; }
   };
 
-  struct RecentKey {
-    uint64_t key = 0;
-    const Tcb* tcb = nullptr;
-  };
-
-  // By the low bits of our own tag, which is random.
-  RecentKey& RecentPlaceOf(uint64_t key) const { return recent_keys_[(key >> 32) % recent_keys_.size()]; }
-  const Tcb* FindAndRemember(uint64_t identity_key) const;
   void Index(const Tcb& tcb);
   void Unindex(const Tcb& tcb);
 
   IdMap<Tcb> by_id_;
+  std::shared_ptr<ShardDirectory> directory_ = std::make_shared<ShardDirectory>();
   std::vector<LastTouch> touches_;  // unsorted: a list in order would have every message write to two cold neighbours
   uint64_t touch_count_ = 0;
   absl::btree_set<AssociationId> ids_;
   SplitMap<uint64_t, const Tcb*, KeyHash, KeyEquality> by_key_;
-  mutable std::array<RecentKey, 8 * kLookAhead> recent_keys_;
   SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;
   SplitMap<PeerEndpoint, const Tcb*> by_former_endpoint_;
   SplitMap<std::pair<PeerEndpoint, uint32_t>, const Tcb*> by_unconfirmed_;  // with the peer's tag

@@ -41,6 +41,7 @@ class Durability {
   replication::LogIndex Committed() const;
   replication::LogIndex inherited() const { return inherited_; }
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
+  Duration unsynced_for() const { return unsynced_.empty() ? 0s : context_.watch.AwakeSince(unsynced_[0].ended_at); }
   bool is_sole() const { return !MatesDiskWorksAndCounts(); }
   // This machine's disk has all that was revealed, and will have all that is.
   bool has_whole_wal() const { return !MatesDiskCounts() && HasAllRevealed(); }

@@ -40,21 +40,24 @@ constexpr Duration kLongestLinger = 25ms;
 // What has piled up in a takeover is no sign of overload, and has waited long enough. So lingering returns gradually.
 constexpr int kTakeoverPerLinger = 16;
 
-// By the packets that wait to be sent. Handshakes are answered at once, and would have all of the sending.
-constexpr size_t kDeferInitsAt = 512;
-constexpr size_t kPauseEngineAt = 1024;
-constexpr size_t kRationHandshakesAt = 2048;
+// By how long it will take to send the packets that wait. Handshakes are answered at once, and would have all of the
+// sending.
+constexpr double kLeastSendingRate = 100'000;  // that any machine reaches
+constexpr Duration kDeferInitsAt = 5ms;
+constexpr Duration kPauseEngineAt = 10ms;
+constexpr Duration kRationHandshakesAt = 20ms;
 // What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
 constexpr Duration kPauseInputIfSendingWaits = 5ms;
 // Only a flood of packets that are answered at once gets this far.
-constexpr size_t kPauseInputAt = 8192;
+constexpr Duration kPauseInputAt = 80ms;
 // A flood may keep the backlog up for ever, and live associations must get their share even then.
 constexpr Duration kLongestEnginePause = 20ms;
-constexpr size_t kStopEngineAt = 2 * kPauseInputAt;
+constexpr Duration kStopEngineAt = 2 * kPauseInputAt;
 constexpr Duration kLookAtBacklogEvery = 200us;
 
 // By what waits to be committed.
-constexpr size_t kWalLimit = 8 * kMiB;
+constexpr Duration kWalLimit = 160ms;
+constexpr size_t kLeastWalLimit = 8 * kMiB;  // One slow sync under a light load holds nobody back.
 constexpr size_t kGateLimit = 32 * kMiB;
 // Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
 constexpr size_t kRationOnFullLink = 2 * kKiB;
@@ -67,8 +70,8 @@ Instant LoadController::BeginTurn(Instant now) {
   linger_limit_ = (now - took_over_at_) / kTakeoverPerLinger;
   pace_.uses_threads = !is_starved();
   pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
-  const bool sending_is_behind = host_.unsent_packets >= kPauseEngineAt;
-  engine_is_owed_a_turn_ = now - engine_ran_at_ > kLongestEnginePause && host_.unsent_packets < kStopEngineAt;
+  const bool sending_is_behind = SendingBacklog() >= kPauseEngineAt;
+  engine_is_owed_a_turn_ = now - engine_ran_at_ > kLongestEnginePause && SendingBacklog() < kStopEngineAt;
   if (!sending_is_behind || engine_is_owed_a_turn_) engine_ran_at_ = now;
   Decide();
   return sending_is_behind ? now + kLookAtBacklogEvery : kNever;
@@ -83,7 +86,15 @@ pair::Processor LoadController::ProcessorAt(Instant now) const {
 
 Bottleneck LoadController::bottleneck() const {
   using enum Bottleneck;
-  return commit_.wal_bytes >= kWalLimit / 2 ? kDisks : commit_.link_half_full && !is_late() ? kLink : kProcessor;
+  return DisksLag(4) ? kDisks : commit_.link_half_full && !is_late() ? kLink : kProcessor;
+}
+
+Duration LoadController::SendingBacklog() const {
+  return std::chrono::duration_cast<Duration>(1s * (host_.unsent_packets / std::max(sending_rate_, kLeastSendingRate)));
+}
+
+bool LoadController::DisksLag(int eighths) const {
+  return commit_.wal_wait >= kWalLimit * eighths / 8 && commit_.wal_bytes >= kLeastWalLimit * eighths / 8;
 }
 
 void LoadController::MeasureRate(Instant now) {
@@ -91,9 +102,12 @@ void LoadController::MeasureRate(Instant now) {
   const double passed_ms = Milliseconds(now - std::exchange(sampled_at_, now));
   const double received = host_.packets_received - std::exchange(received_by_then_, host_.packets_received);
   const double sent = host_.packets_sent - std::exchange(sent_by_then_, host_.packets_sent);
+  const uint64_t left_so_far = host_.packets_sent - std::min<uint64_t>(host_.packets_sent, host_.unsent_packets);
+  const double left = left_so_far - std::min(left_so_far, std::exchange(left_by_then_, left_so_far));
   const double kept = Milliseconds(kSmoothOver) / (passed_ms + Milliseconds(kSmoothOver));
   for (double* sum : {&request_bytes_, &packet_bytes_, &sends_, &messages_}) *sum *= kept;
   if (1000 * received / passed_ms >= kHeavyRate) burst_at_ = now;
+  sending_rate_ = kept * sending_rate_ + (1 - kept) * 1000 * left / passed_ms;
   rate_ += (1000 * std::max(received, sent) / passed_ms - rate_) * passed_ms / (passed_ms + Milliseconds(kSmoothOver));
 }
 
@@ -125,7 +139,7 @@ void LoadController::Decide() {
 
   using enum Pace::Requests;
   const Duration against_requests = HaveRequestsHadTheirShare() ? AnswersWait() : 0s;
-  const bool log_is_full = commit_.wal_bytes >= kWalLimit || commit_.gate_bytes >= kGateLimit;
+  const bool log_is_full = DisksLag(8) || commit_.gate_bytes >= kGateLimit;
   pace_.requests = commit_.link_holds_requests || log_is_full || against_requests >= kRequestsStopIfAnswersWait
                        ? kOneReadNowAndThen
                    : against_requests >= kRequestsYieldIfAnswersWait ? kOneReadInTurn
@@ -133,15 +147,15 @@ void LoadController::Decide() {
 
   pace_.request_ration = commit_.link_holds_requests ? kRationOnFullLink : SIZE_MAX;
 
-  const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
-  pace_.congested = pauses_engine || commit_.link_half_full || commit_.wal_bytes >= kWalLimit / 8;
-  pace_.defers_inits = host_.unsent_packets >= kDeferInitsAt || pace_.congested || work_wait() >= kLate;
-  pace_.rations_handshakes = host_.unsent_packets >= kRationHandshakesAt;
+  const bool pauses_engine = SendingBacklog() >= kPauseEngineAt && !engine_is_owed_a_turn_;
+  pace_.congested = pauses_engine || commit_.link_half_full || DisksLag(1);
+  pace_.defers_inits = SendingBacklog() >= kDeferInitsAt || pace_.congested || work_wait() >= kLate;
+  pace_.rations_handshakes = SendingBacklog() >= kRationHandshakesAt;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
   pace_.processes_packets = !commit_.link_full && !log_is_full;
   pace_.reads_input =
-      host_.unsent_packets < (host_.threads_wait >= kPauseInputIfSendingWaits ? kPauseEngineAt : kPauseInputAt);
+      SendingBacklog() < (host_.threads_wait >= kPauseInputIfSendingWaits ? kPauseEngineAt : kPauseInputAt);
   if (saving_) pace_.runs_engine = pace_.processes_packets = pace_.reads_input = false;
 }
 

@@ -28,7 +28,8 @@ struct CommitLoad {
   bool link_half_full = false;
   bool link_holds_requests = false;
   bool link_full = false;
-  size_t wal_bytes = 0;
+  size_t wal_bytes = 0;  // that no disk has
+  Duration wal_wait{};   // of the oldest of them
   size_t gate_bytes = 0;
 
   friend bool operator==(const CommitLoad&, const CommitLoad&) = default;
@@ -134,6 +135,8 @@ class LoadController {
 
   // What this node adds to a peer's round trip by being behind: on the way in, in the engine, and on the way out.
   Duration AnswersWait() const { return packets_wait() + engine_wait_ + host_.threads_wait; }
+  Duration SendingBacklog() const;
+  bool DisksLag(int eighths) const;
   void MeasureRate(Instant now);
   Duration GrowWithRate(double from_rate, Duration longest) const;
   bool HaveRequestsHadTheirShare() const;
@@ -156,7 +159,9 @@ class LoadController {
   Instant sampled_at_ = kLongAgo;
   uint64_t received_by_then_ = 0;
   uint64_t sent_by_then_ = 0;
-  double rate_ = 0;  // packets a second in the busier direction, smoothed
+  double rate_ = 0;          // packets a second in the busier direction, smoothed
+  double sending_rate_ = 0;  // of those that have left
+  uint64_t left_by_then_ = 0;
   Instant burst_at_ = kLongAgo;
   Instant handed_over_at_ = kLongAgo;
   Instant late_at_ = kLongAgo;

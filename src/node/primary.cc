@@ -304,6 +304,7 @@ void Primary::ReportLoad() {
                               .link_holds_requests = YieldsToMate() && mate_->back_pressure().HoldsRequests(backlog),
                               .link_full = PacketsYieldToMate() && mate_->back_pressure().HoldsPackets(backlog),
                               .wal_bytes = durability_.unsynced_bytes(),
+                              .wal_wait = durability_.unsynced_for(),
                               .gate_bytes = gate_.bytes()});
 }
 

@@ -13,7 +13,7 @@ constexpr int kRoundTripsInPeriod = 6;
 constexpr int kPeriodsUntilRelieved = 4;
 
 constexpr double kLeastLimit = 128 * kKiB;
-constexpr double kGreatestLimit = 8 * kMiB;
+constexpr double kGreatestLimit = 32 * kMiB;  // a period of 1.5 million messages a second
 
 // Of the link, for requests. The peers are held to the rest, so requests that have had clearly more are the ones to
 // wait.

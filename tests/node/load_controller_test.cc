@@ -56,6 +56,17 @@ TEST_F(Load, AtTheRatedLoadNobodyWaits) {
   EXPECT_EQ(deadline_, kNever);
 }
 
+TEST_F(Load, QueuesThatAreShortInTimeHoldNobodyBackAtHighRates) {
+  host_.unsent_packets = 2000;
+  for (int step = 0; step < 1000; ++step, Run(1ms, 500)) host_.packets_sent += 500;
+  controller_.OnCommitLoad({.wal_bytes = 3 * kMiB, .wal_wait = 10ms});
+  EXPECT_TRUE(pace_.runs_engine && !pace_.congested && !pace_.defers_inits);
+  controller_.OnCommitLoad({.wal_bytes = 9 * kMiB, .wal_wait = 30ms});
+  EXPECT_TRUE(pace_.congested && pace_.processes_packets);
+  controller_.OnCommitLoad({.wal_bytes = 50 * kMiB, .wal_wait = 170ms});
+  EXPECT_FALSE(pace_.processes_packets);
+}
+
 TEST_F(Load, WhatPiledUpInATakeoverDoesNotLinger) {
   host_.requests_wait = 20ms;
   controller_.OnTakeover(now_);

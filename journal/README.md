@@ -151,6 +151,7 @@ An entry that a later design has replaced says so in its first lines.
 - [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
 - [starved-or-overloaded](starved-or-overloaded.md): Starved or overloaded.
 - [steady-path](steady-path.md): A shorter way for the ordinary message, and the huge pages that we built and removed.
+- [one-pool](one-pool.md): One pool of threads for the shards, the packets and the streams.
 - [streams-thread](streams-thread.md): One thread for the busy connections, and a busy application that decodes for itself.
 - [structure](structure.md): A type for each role, the models' rules as assertions, two clocks, and what the whole legal range of the timers broke.
 - [stuck-applications](stuck-applications.md): An application that hangs.

@@ -52,3 +52,16 @@ Each row outside `hitless exec` that has gone has a test that shows the mend, or
 
 P121 and P102 are stronger, and P171 to P177 are new. P32, P70 and P114 are weaker, and say so: calls drop after a boot of both machines, a whole upgrade has no way back, and what a machine brings after it was given up is only exported.
 P87 is met by never coming. P52 and P149 no longer say that nothing is lost without a contract, or that a relay answers every request, and we left those to the check of `hitless exec`.
+
+## One pool of threads (not yet checked by another)
+
+The threads `shards`, `packets`, `streams` and `clients` became [`pool`](one-pool.md), so the tests that stop them by name changed.
+
+| before | now |
+| --- | --- |
+| the scenarios `threads` and `hung-shards` stop each of those names | They stop all of `pool`, as often and for as long. |
+| `ClaimedQueue.*` | `Pool.WorkerInAStepMakesNoLoopWait`, `Pool.LoopLendsItsPriorityToAWorkerInAStep` |
+| `PeerNetworkTest.HangsWhileAPeersQueueIsNotServedAndNoLonger`, `HangThatBeginsJustAfterALookIsFoundAsSoon` | `Pool.StepThatNeverEndsIsAHangThoughOtherWorkersRun`, `Pool.WorkerThatIsCalledAndDoesNotComeHangsAsSoonAsItIsLookedFor`, with the same times |
+| `StarvedPacketThread.*`, `GatewayTest.LoopThatWaitsForAHungHelperStillSleeps` | The same limits. They first give the worker a reason to wake, since the loop now sends 50 packets itself. |
+| `StreamThreadTest.*` | `LoanTest.*`. A stream is no longer abandoned to its thread: the loop takes it back, and writes the rest. |
+| `PacketThreads.AnotherThreadHelpsOnlyWhenAllAreBehindAndTheLeaseHolds` | Gone with that rule. `PacketsWaitWhileALapsedLease...` covers the lease. |

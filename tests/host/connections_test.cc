@@ -12,8 +12,8 @@ namespace hitless::host {
 namespace {
 
 struct End : Connections::Observer {
-  End(const Config& config, EventLoop& loop, EventLog& log, unsigned io_threads = 2)
-      : connections(io_threads, loop, log, *this) {
+  End(const Config& config, EventLoop& loop, EventLog& log, unsigned threads = 2)
+      : pool(threads), connections(pool, loop, log, *this) {
     EXPECT_EQ(connections.acceptor().Start(config), absl::OkStatus());
   }
   void OnOpened(Party, ConnectionId id, std::string who) override {
@@ -25,6 +25,12 @@ struct End : Connections::Observer {
   void OnClosed(Party, ConnectionId id) override { closed = id; }
   bool WantsRequests() const override { return wants_requests; }
 
+  Instant Flush(Party party) {
+    const Instant deadline = connections.Flush(party);
+    return std::min(deadline, pool.Dispatch(Now()));
+  }
+
+  Pool pool;
   Connections connections;
   std::optional<ConnectionId> opened, closed;
   size_t times_opened = 0;
@@ -104,7 +110,7 @@ TEST_F(ConnectionsTest, ApplicationThatYieldsIsReadOnceInATurnAndCountsAsBehind)
 }
 
 TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
-  End a(ConfigOf(Side::kA), loop_, log_, /*io_threads=*/1), b(ConfigOf(Side::kB), loop_, log_);
+  End a(ConfigOf(Side::kA), loop_, log_, /*threads=*/1), b(ConfigOf(Side::kB), loop_, log_);
   const ConnectionId id = a.connections.OpenLink(pair::Network::kManagement);
   ASSERT_TRUE(RunUntil([&] { return a.opened == id && b.opened; }));
   Bytes sent;
@@ -115,7 +121,7 @@ TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
   }
   EXPECT_EQ(a.connections.Backlog(id), sent.size());
   ASSERT_TRUE(RunUntil([&] {
-    for (End* end : {&a, &b}) end->connections.Flush(Party::kMate);
+    for (End* end : {&a, &b}) end->Flush(Party::kMate);
     return b.received.size() >= sent.size();
   }));
   EXPECT_TRUE(b.received == sent);
@@ -134,7 +140,7 @@ TEST_F(ConnectionsTest, BulkThatIsWrittenElsewhereWhileTheLoopReadsArrivesWholeA
       b.connections.Send(*b.opened, piece);
       Append(sent, piece);
     }
-    for (End* end : {&a, &b}) end->connections.Flush(Party::kMate);
+    for (End* end : {&a, &b}) end->Flush(Party::kMate);
     return sent.size() >= 16 * kMiB && a.received.size() == sent.size() && b.received.size() == sent.size();
   }));
   EXPECT_TRUE(a.received == sent && b.received == sent);
@@ -147,7 +153,7 @@ TEST_F(ConnectionsTest, BulkFlowsToAnApplicationWithoutFurtherTurns) {
   ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
   Bytes bulk(32 * kMiB);
   gateway.connections.Send(*gateway.opened, bulk);
-  gateway.connections.Flush(Party::kApplication);
+  gateway.Flush(Party::kApplication);
   const timeval timeout = {.tv_sec = 5};
   setsockopt(application.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
   EXPECT_EQ(recv(application.get(), bulk.data(), bulk.size(), MSG_WAITALL), std::ssize(bulk));
@@ -159,8 +165,7 @@ TEST_F(ConnectionsTest, BulkFlowsOverTheLinkWithNoTurnsButThoseThatItAsksFor) {
   ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
   a.connections.Send(id, Bytes(32 * kMiB));
   for (const Instant limit = Now() + 5s; b.received.size() < 32 * kMiB && Now() < limit; loop_.Dispatch()) {
-    loop_.Wait(std::min({a.connections.Flush(Party::kMate), b.connections.Flush(Party::kMate), limit}),
-               Urgency::kControl);
+    loop_.Wait(std::min({a.Flush(Party::kMate), b.Flush(Party::kMate), limit}), Urgency::kControl);
   }
   EXPECT_EQ(b.received.size(), 32 * kMiB);
 }
@@ -190,7 +195,7 @@ TEST_F(ConnectionsTest, ApplicationIsHeldToItsRationAndLosesNothingThoughItWrite
   const Instant written_at = Now();
   ASSERT_EQ(write(application.get(), sends.data(), sends.size()), std::ssize(sends));
   ASSERT_TRUE(RunUntil([&] {
-    gateway.connections.Flush(Party::kApplication);
+    gateway.Flush(Party::kApplication);
     return gateway.received.size() == sends.size();
   }));
   EXPECT_GE(Now() - written_at, 5 * node::Pace::kNowAndThen);
@@ -203,10 +208,10 @@ TEST_F(ConnectionsTest, GoodbyeFollowsAWriteThatIsUnderWay) {
   ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
   constexpr size_t kBulk = 200 * kKiB;  // which the sockets of the loopback interface hold
   a.connections.Send(id, Bytes(kBulk));
-  a.connections.Flush(Party::kMate);
+  a.Flush(Party::kMate);
   a.connections.Send(id, AsBytes("bye"));
   a.connections.Close(id);
-  a.connections.Flush(Party::kMate);
+  for (Instant again = kLongAgo; again != kNever;) again = a.Flush(Party::kMate);
   ASSERT_TRUE(RunUntil([&] { return b.closed == b.opened; }));
   EXPECT_EQ(b.received.size(), kBulk + 3);
 }
@@ -218,7 +223,7 @@ TEST_F(ConnectionsTest, CloseWritesTheLastBytesAndTellsOnlyTheOtherEnd) {
   a.connections.Send(id, AsBytes("bye"));
   a.connections.Close(id);
   a.connections.Send(id, AsBytes("too late"));
-  a.connections.Flush(Party::kMate);
+  a.Flush(Party::kMate);
   ASSERT_TRUE(RunUntil([&] { return b.closed == b.opened; }));
   EXPECT_EQ(b.received, Bytes({'b', 'y', 'e'}));
   EXPECT_FALSE(a.closed);
@@ -319,7 +324,7 @@ TEST_F(ConnectionsTest, LocalUserIsOnlyTheApplicationThatNamesIt) {
 
 TEST_F(ConnectionsTest, LocalApplicationsLingeringSocketsDoNotHangTheLoop) {
   Config config = ConfigOf(Side::kA);
-  End gateway(config, loop_, log_, /*io_threads=*/0);
+  End gateway(config, loop_, log_, /*threads=*/1);
   const FileDescriptor application = ConnectLocally(config);
   ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
   Lingering lingering;
@@ -333,7 +338,7 @@ TEST_F(ConnectionsTest, LocalApplicationsLingeringSocketsDoNotHangTheLoop) {
 // A FUSE server can make close() wait for ever. Any close() drops its process's locks on that file, and so shows here.
 TEST_F(ConnectionsTest, LocalApplicationsEnclosedFileIsNeverClosedByTheLoop) {
   Config config = ConfigOf(Side::kA);
-  End gateway(config, loop_, log_, /*io_threads=*/0);
+  End gateway(config, loop_, log_, /*threads=*/1);
   const FileDescriptor application = ConnectLocally(config);
   ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
   const FileDescriptor file(memfd_create("enclosed", 0));
@@ -384,7 +389,7 @@ TEST_F(ConnectionsTest, ApplicationThatNeverReadsIsClosed) {
   const Bytes megabyte(kMiB);
   ASSERT_TRUE(RunUntil([&] {
     gateway.connections.Send(*gateway.opened, megabyte);
-    gateway.connections.Flush(Party::kApplication);
+    gateway.Flush(Party::kApplication);
     return gateway.closed.has_value();
   }));
   EXPECT_TRUE(log_.Has("connection_overflowed"));

@@ -8,7 +8,7 @@ namespace {
 
 // Dials the gateway as its mate, and says something.
 struct Caller : Connections::Observer {
-  Caller(const Config& config, EventLoop& loop, EventLog& log) : connections(config.io_threads, loop, log, *this) {
+  Caller(const Config& config, EventLoop& loop, EventLog& log) : connections(pool, loop, log, *this) {
     EXPECT_EQ(connections.acceptor().Start(config), absl::OkStatus());
     connections.OpenLink(pair::Network::kLink);
   }
@@ -20,6 +20,7 @@ struct Caller : Connections::Observer {
   void OnBytes(Party, ConnectionId, ByteView) override {}
   void OnClosed(Party, ConnectionId) override {}
 
+  Pool pool{1};
   Connections connections;
   bool spoke = false;
 };
@@ -28,14 +29,14 @@ using GatewayTest = LoopbackPair;
 
 TEST_F(GatewayTest, LoopThatWaitsForAHungHelperStillSleeps) {
   Config config = ConfigOf(Side::kA);
-  config.io_threads = 2;
+  config.threads = 2;
   config.state_dir = folders_[0].path();
   config.arbiter.endpoints = {Address(7).ToString() + ":7413"};
   Gateway gateway(config, loop_, log_);
   ASSERT_EQ(gateway.Start(), absl::OkStatus());
-  const FrozenThread frozen("packets");
+  const FrozenThread frozen("pool");
   const sctp::Route route{Address(5), Address(6), Ports().sctp_udp};
-  for (int count = 0; count < 50; ++count) gateway.peers().Send({route, Bytes(100)}, 0);
+  for (int count = 0; count < 5000; ++count) gateway.peers().Send({route, Bytes(100)}, 0);
   EXPECT_TRUE(RunUntil([&] { return gateway.Turn(), log_.Has("stands still"); }));
 
   // A node without a role closes the link unread.

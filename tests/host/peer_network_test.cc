@@ -1,13 +1,9 @@
 #include "host/packets/peer_network.h"
 
-#include <sys/resource.h>
-
-#include <future>
 #include <random>
 
 #include "base/codec.h"
 #include "frozen_thread.h"
-#include "host/system/process.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
@@ -22,6 +18,7 @@ class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<
 
   bool Flushed() {
     a_.sender().Flush(Now());
+    pool_.Dispatch(Now());
     return a_.sender().backlog() == 0;
   }
 
@@ -36,8 +33,9 @@ class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<
   const sctp::Route a_to_b_ = {Address(5), Address(6), Ports().sctp_udp};
   std::vector<Bytes> received_;
   sctp::Route last_route_;
-  PeerNetwork a_{GetParam(), loop_, log_, nullptr};
-  PeerNetwork b_{GetParam(), loop_, log_, [this](std::span<const sctp::Datagram> datagrams) {
+  Pool pool_{GetParam()};
+  PeerNetwork a_{pool_, loop_, log_, nullptr};
+  PeerNetwork b_{pool_, loop_, log_, [this](std::span<const sctp::Datagram> datagrams) {
                    for (const sctp::Datagram& datagram : datagrams) {
                      EXPECT_FALSE(datagram.checksum_verified) << "none of these has a checksum";
                      last_route_ = datagram.route;
@@ -141,7 +139,8 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderAsAHelperBorrowsTheSocketAndGivesIt
   }
   b_.SetPace({});
   std::this_thread::sleep_for(250ms);
-  EXPECT_FALSE(b_.Hangs(Now())) << "A socket that the loop has taken back is no longer the helper's business.";
+  EXPECT_FALSE(pool_.Hangs(Now()) || pool_.Hangs(Now() + 1s))
+      << "A socket that the loop has taken back is no longer the helper's business.";
   EXPECT_TRUE(received_ == sent);
 }
 
@@ -175,7 +174,9 @@ TEST_P(PeerNetworkTest, PacketInNoHurryWaitsOnlyForABusyPeerAndNotForLong) {
   // Returns when the sender wants to be flushed again.
   const auto send = [&](Duration at, bool may_wait) {
     a_.Send({a_to_b_, packet, may_wait}, 0);
-    return sender.Flush(start + at);
+    const Instant again = sender.Flush(start + at);
+    while (pool_.Help()) continue;
+    return again;
   };
   EXPECT_EQ(send(0ms, true), kNever);
   EXPECT_EQ(send(1ms, false), kNever);
@@ -184,6 +185,7 @@ TEST_P(PeerNetworkTest, PacketInNoHurryWaitsOnlyForABusyPeerAndNotForLong) {
   EXPECT_EQ(send(3ms, false), kNever);
   EXPECT_EQ(sender.backlog(), 0);
   EXPECT_EQ(sender.Flush(send(4ms, true)), kNever);
+  pool_.Dispatch(Now());
   EXPECT_TRUE(RunUntil([&] { return received_.size() == 5; }));
 }
 
@@ -231,40 +233,15 @@ TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
   EXPECT_FALSE(lags(start + 25ms));
 }
 
-TEST_P(PeerNetworkTest, HangsWhileAPeersQueueIsNotServedAndNoLonger) {
-  const Instant start = Now();
-  a_.Send({a_to_b_, Bytes(16)}, 0);
-  PacketThreads& threads = a_.sender().threads();
-  for (unsigned number = 0; number < threads.queue_count(); ++number)
-    threads.queue(number).Submit();  // Nobody is woken.
-  EXPECT_FALSE(a_.Hangs(start));
-  EXPECT_FALSE(a_.Hangs(start + 100ms));
-  EXPECT_TRUE(a_.Hangs(start + 200ms));
-  EXPECT_TRUE(a_.Hangs(start + 201ms));
-  while (!Flushed()) continue;
-  EXPECT_FALSE(a_.Hangs(start + 202ms));
-}
-
-TEST_P(PeerNetworkTest, HangThatBeginsJustAfterALookIsFoundAsSoon) {
-  const Instant start = Now();
-  EXPECT_FALSE(a_.Hangs(start));
-  a_.Send({a_to_b_, Bytes(16)}, 0);
-  PacketThreads& threads = a_.sender().threads();
-  for (unsigned number = 0; number < threads.queue_count(); ++number)
-    threads.queue(number).Submit();  // Nobody is woken.
-  for (Duration passed = 5ms; passed < 200ms; passed += 5ms) EXPECT_FALSE(a_.Hangs(start + passed));
-  EXPECT_TRUE(a_.Hangs(start + 225ms));
-}
-
 TEST_P(PeerNetworkTest, PacketsWaitWhileALapsedLeaseMayYetBeRenewedAndAreThrownAwayIfItIsNot) {
   for (const size_t count : {1, 50}) {  // The loop sends a few itself.
     const Instant lapsed = Now();
-    a_.sender().threads().set_fence(lapsed);
+    a_.sender().set_fence(lapsed);
     for (size_t number = 0; number < count; ++number) a_.Send({a_to_b_, PacketOf(1, number)}, 0);
     ASSERT_TRUE(RunUntil([&] { return Flushed(); }));
     EXPECT_GE(Now() - lapsed, 100ms);
   }
-  a_.sender().threads().set_fence(kNever);
+  a_.sender().set_fence(kNever);
   a_.Send({a_to_b_, PacketOf(2, 0)}, 0);
   ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
   EXPECT_TRUE(received_.front() == PacketOf(2, 0));
@@ -272,102 +249,41 @@ TEST_P(PeerNetworkTest, PacketsWaitWhileALapsedLeaseMayYetBeRenewedAndAreThrownA
 
 TEST_P(PeerNetworkTest, PacketsQueuedBeforeTheFenceClosedStayInWhenItReopens) {
   for (size_t number = 0; number < 50; ++number) a_.Send({a_to_b_, PacketOf(1, number)}, 0);
-  a_.sender().threads().set_fence(kLongAgo);
-  a_.sender().threads().set_fence(kNever);
+  a_.sender().set_fence(kLongAgo);
+  a_.sender().set_fence(kNever);
   a_.Send({a_to_b_, PacketOf(1, 50)}, 0);
   ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
   EXPECT_TRUE(received_.front() == PacketOf(1, 50));
 }
 
 TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {
-  EXPECT_FALSE(PeerNetwork(1, loop_, log_, nullptr).Open(ConfigOf(Side::kA)).ok());
+  EXPECT_FALSE(PeerNetwork(pool_, loop_, log_, nullptr).Open(ConfigOf(Side::kA)).ok());
 }
 
-INSTANTIATE_TEST_SUITE_P(IoThreads, PeerNetworkTest, testing::Values(1, 2, 4));
+INSTANTIATE_TEST_SUITE_P(Threads, PeerNetworkTest, testing::Values(1, 2, 4));
 
-using StarvedPacketThread = LoopbackPair;
+using StarvedWorker = LoopbackPair;
 
-TEST_F(StarvedPacketThread, LoopSendsWhatLagsAndStillSeesAHang) {
-  PeerNetwork network(2, loop_, log_, nullptr);
+TEST_F(StarvedWorker, LoopSendsWhatLagsAndStillSeesAHang) {
+  Pool pool(2);
+  PeerNetwork network(pool, loop_, log_, nullptr);
   ASSERT_EQ(network.Open(ConfigOf(Side::kA)), absl::OkStatus());
-  const FrozenThread frozen("packets");
+  const FrozenThread frozen("pool");
   const auto backlog_after_turn = [&](Instant now) {
-    network.WatchBacklog(now);
-    while (network.sender().Flush(now) == now) continue;
+    network.sender().Flush(now);
+    while (pool.Dispatch(now) <= Now() && network.sender().backlog() > 0) continue;
     return network.sender().backlog();
   };
   const Instant start = Now();
+  EXPECT_FALSE(pool.Hangs(start));
+  network.SetPace({.offloads_receiving = true});
+  pool.Dispatch(start);
   for (int count = 0; count < 50; ++count) network.Send({{Address(5), Address(6), Ports().sctp_udp}, Bytes(100)}, 0);
-  EXPECT_FALSE(network.Hangs(start));
   EXPECT_EQ(backlog_after_turn(start), 50u);
   EXPECT_EQ(backlog_after_turn(start + 5ms), 50u);
   EXPECT_EQ(backlog_after_turn(start + 20ms), 0u);
-  EXPECT_FALSE(network.Hangs(start + 200ms));
-  EXPECT_TRUE(network.Hangs(start + 400ms));
-}
-
-class ClaimedQueue : public StarvedPacketThread {
- protected:
-  ClaimedQueue() {
-    queue.Add({{{Address(5), Address(6), Ports().sctp_udp}, packet}});
-    queue.Submit();
-    threads.set_lagging(true);
-  }
-
-  const Bytes packet = Bytes(100);
-  PacketThreads threads{1, [](const SendOutcome&) {}, nullptr};
-  SendQueue& queue = threads.queue(0);
-};
-
-TEST_F(ClaimedQueue, MakesNoLoopWait) {
-  std::promise<void> claimed, released;
-  const std::jthread claimant([&] {
-    queue.Serve(false, [&](uint32_t) {
-      claimed.set_value();
-      released.get_future().wait();
-      return true;
-    });
-  });
-  claimed.get_future().wait();
-  std::this_thread::sleep_for(10ms);
-  std::jthread([&] {
-    SetRealtimePriority(pthread_self(), 1);
-    rusage before{}, after{};
-    getrusage(RUSAGE_THREAD, &before);
-    for (int turn = 0; turn < 100; ++turn) threads.Dispatch();
-    getrusage(RUSAGE_THREAD, &after);
-    EXPECT_LT(after.ru_nvcsw - before.ru_nvcsw, 10);
-  }).join();
-  released.set_value();
-}
-
-// In real time, on the core of a thread that has claimed the queue. It counts turns, so that load does not matter.
-TEST_F(ClaimedQueue, LoopLendsItsPriorityToTheClaimant) {
-  const auto backlog_after_turns = [&]() -> std::optional<size_t> {
-    cpu_set_t core{};
-    CPU_SET(sched_getcpu(), &core);
-    sched_setaffinity(0, sizeof core, &core);
-    std::atomic<bool> claimed = false, preempted = false;
-    const std::jthread claimant([&] {
-      queue.Serve(false, [&](uint32_t) {
-        for (claimed = true; !preempted;) std::this_thread::yield();
-        return true;
-      });
-      EXPECT_EQ(sched_getscheduler(0) & ~SCHED_RESET_ON_FORK, SCHED_OTHER);
-    });
-    while (!claimed) std::this_thread::yield();
-    std::this_thread::sleep_for(10ms);
-    const bool permitted = SetRealtimePriority(pthread_self(), 1);
-    preempted = true;
-    for (int turns = 0; turns < 1000 && queue.backlog() > 0; ++turns) {
-      threads.Dispatch();
-      std::this_thread::yield();  // which lets no ordinary thread run
-    }
-    return permitted ? std::optional(queue.backlog()) : std::nullopt;
-  };
-  const std::optional<size_t> backlog = std::async(std::launch::async, backlog_after_turns).get();
-  if (!backlog) GTEST_SKIP() << "real time is not permitted";
-  EXPECT_EQ(*backlog, 0u);
+  EXPECT_FALSE(pool.Hangs(start + 200ms));
+  EXPECT_TRUE(pool.Hangs(start + 400ms));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "host/packets/packet_sender.h"
+#include "host/system/socket.h"
 #include "site.h"
 
 namespace hitless::host::kernel {
@@ -76,19 +77,21 @@ TEST_P(FenceTest, NoPacketIsLostToABriefLapseWhicheverThreadSendsIt) {
   ASSERT_EQ(Count(at_peer_, 1), 1) << "or the rest would wait out the lapse for the peer's MAC address";
   // The length of the lapse is judged by a clock that stands still, so no stall of the host can prolong it.
   static const Instant kLapsedAt = Now();
-  for (const unsigned helpers : {0, 2}) {
-    PacketSender sender(helpers, log_, nullptr, [] { return kLapsedAt + 10ms; });
+  for (const unsigned threads : {1, 3}) {
+    Pool pool(threads);
+    PacketSender sender(pool, log_, [] { return kLapsedAt + 10ms; });
     const auto set_fence = [&](Instant deadline) {
       a->SetFenceAsOf(kLapsedAt + 10ms, deadline);
-      sender.threads().set_fence(deadline);
+      sender.set_fence(deadline);
       sender.Flush(Now());
+      pool.Dispatch(Now());
     };
     for (int i = 0; i < kPackets; ++i)
       sender.Queue({{{source.address(), peer.address(), kPort}, AsBytes("packet")}, from.get(), a->mark()});
     set_fence(kLapsedAt);
     std::this_thread::sleep_for(10ms);
     set_fence(kNever);
-    EXPECT_TRUE(Eventually([&] { return sender.Flush(Now()), sender.backlog() == 0; }));
+    EXPECT_TRUE(Eventually([&] { return sender.Flush(Now()), pool.Dispatch(Now()), sender.backlog() == 0; }));
     EXPECT_EQ(Count(at_peer_, kPackets), kPackets);
   }
 }

@@ -77,9 +77,8 @@ def test_keys_in_which_the_two_machines_may_differ_meanwhile(site):
     changes = {
         "state_dir": "other-state",
         "run_dir": "other-run",
-        "io_threads": 3,
+        "threads": 3,
         "packet_rings": True,
-        "state_threads": 5,
         "always_parallel": True,
         "realtime_priority": 0,
         "log_format": "json",

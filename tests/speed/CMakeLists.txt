@@ -1,5 +1,5 @@
 add_executable(pair_speed pair_speed.cc peers.cc ${PROJECT_SOURCE_DIR}/src/host/system/allocator.cc
-               ${PROJECT_SOURCE_DIR}/src/host/loop/shard_threads.cc)
+               ${PROJECT_SOURCE_DIR}/src/host/loop/pool.cc ${PROJECT_SOURCE_DIR}/src/host/system/claim.cc)
 target_include_directories(pair_speed PRIVATE ${PROJECT_BINARY_DIR}/layers/host)
 set_target_properties(pair_speed PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(pair_speed PRIVATE hitless_node hitless_client_core CLI11::CLI11 Threads::Threads)

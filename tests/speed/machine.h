@@ -7,7 +7,7 @@
 #include <semaphore>
 #include <thread>
 
-#include "host/loop/shard_threads.h"
+#include "host/loop/pool.h"
 #include "node/node.h"
 #include "peers.h"
 
@@ -108,7 +108,7 @@ class Machine final : node::Environment {
 
   void Run() {
     if (surroundings_.spread && surroundings_.shards > 1) MoveToCore(3, surroundings_.shards);
-    shard_threads_.emplace(surroundings_.shards - 1);
+    pool_.emplace(surroundings_.shards);
     if (surroundings_.spread) MoveToCore(1 + Index(side_));
     for (Await(go_); !stopping_; Await(go_)) {
       Work(surroundings_.now);
@@ -210,7 +210,7 @@ class Machine final : node::Environment {
   void OrderSpool(spool::Order) override {
     news_.push_back([this](Instant now) { node_.OnSpoolReport(now, {}); });
   }
-  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { shard_threads_->Run(tasks, task); }
+  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { pool_->RunTogether(tasks, task); }
   void Dispose(std::shared_ptr<void>) override {}
   size_t Backlog(ConnectionId) override { return 0; }
   transport::Quality Measure(ConnectionId) override { return {}; }
@@ -221,7 +221,7 @@ class Machine final : node::Environment {
   std::vector<std::function<void(Instant)>> news_;
   Bytes from_mate_;
   node::HostLoad load_;
-  std::optional<host::ShardThreads> shard_threads_;
+  std::optional<host::Pool> pool_;
   node::Node node_;
   bool stopping_ = false;
   std::binary_semaphore go_{0};

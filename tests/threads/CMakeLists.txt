@@ -28,8 +28,8 @@ add_executable(raced_hitless $<TARGET_OBJECTS:raced> $<TARGET_OBJECTS:hitless_cl
 target_link_libraries(raced_hitless PRIVATE raced hitless_cli)
 set_target_properties(raced_hitless PROPERTIES OUTPUT_NAME hitless RUNTIME_OUTPUT_DIRECTORY ${folder})
 
-add_executable(threads_tests ../host/packet_threads_test.cc ../host/peer_network_test.cc ../host/stream_thread_test.cc
-               ../host/shard_threads_test.cc)
+add_executable(threads_tests ../host/packet_sender_test.cc ../host/peer_network_test.cc ../host/loan_test.cc
+               ../host/pool_test.cc)
 target_link_libraries(threads_tests PRIVATE raced GTest::gtest_main)
 set_target_properties(threads_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${folder})
 add_dependencies(threads_tests raced_hitless hitless-capture hitless-drill-application hitless-judge hitless-peer)

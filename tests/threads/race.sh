@@ -11,8 +11,8 @@ export TSAN_OPTIONS="log_path=$reports/race second_deadlock_stack=1"
 run() { setarch --addr-no-randomize "$@"; }
 
 run "$2/threads_tests" --gtest_brief=1 --gtest_filter='-*/0:*/1:*.KnownBug*' &&
-  run "$1/hitless-drill" "$(dirname "$0")/every-thread.toml" --bin "$2" --cores 0 --set io_threads=4 \
-    --set state_threads=3 --set always_parallel=true \
+  run "$1/hitless-drill" "$(dirname "$0")/every-thread.toml" --bin "$2" --cores 0 --set threads=4 \
+    --set always_parallel=true \
     --set failover.suspect_after_ms=200 --set failover.heartbeat_interval_ms=20
 status=$?
 

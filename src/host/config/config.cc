@@ -22,9 +22,9 @@
 namespace hitless::host {
 namespace {
 
-constexpr int kMaxIoThreads = 16;
-constexpr unsigned kMostShardsByDefault = 4;  // With more, the loop's own work is nearly all that is left.
-constexpr Duration kRouteConvergence = 1s;    // from a change of our announcements until the routers follow it
+constexpr int kMaxThreads = 16;
+constexpr unsigned kMostThreadsByDefault = 8;
+constexpr Duration kRouteConvergence = 1s;  // from a change of our announcements until the routers follow it
 
 unsigned CountCores() {
   cpu_set_t cores;
@@ -43,11 +43,10 @@ void ReadProcess(Section& file, Config& config) {
       config.application_socket().native().size() >= sizeof(sockaddr_un::sun_path)) {
     file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
   }
-  config.io_threads = std::min(CountCores(), 6U);
-  config.io_threads_given = file.Read("io_threads", config.io_threads, 1, kMaxIoThreads);
+  config.threads = std::min(CountCores(), kMostThreadsByDefault);
+  config.threads_given = file.Read("threads", config.threads, 1, kMaxThreads);
+  config.node.shards = config.threads;
   file.Read("packet_rings", config.packet_rings);
-  config.node.shards = std::clamp(CountCores() / 2, 1U, kMostShardsByDefault);
-  config.state_threads_given = file.Read("state_threads", config.node.shards, 1, sctp::ShardHost::kMostShards);
   file.Read("always_parallel", config.node.always_forks);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
@@ -389,9 +388,11 @@ void RenameKey(toml::table& table, std::string_view former, std::string_view pre
   }
 }
 
-// A file that was written for 0.1.0 goes on working.
+// A file that was written for an earlier version goes on working.
 void RenameFormerKeys(toml::table& file) {
   RenameKey(file, "shards", "io_threads");
+  RenameKey(file, "io_threads", "threads");
+  file.erase("state_threads");
   RenameKey(file, "journal", "wal");
   if (toml::table* failover = file["failover"].as_table()) {
     RenameKey(*failover, "patience_ms", "max_timeout_ms");

@@ -108,9 +108,8 @@ struct Config {
   std::optional<Key> spare_key;  // accepted too, while the key is being changed
   std::filesystem::path state_dir = "/var/lib/hitless";
   std::filesystem::path run_dir = "/run/hitless";
-  unsigned io_threads = 1;
-  bool io_threads_given = false;
-  bool state_threads_given = false;
+  unsigned threads = 1;
+  bool threads_given = false;
   // Saves 3 to 28% of the processor time. Off because those packets then pass by the host's firewall, routing rules and
   // IPsec. Turn it on for high rates directly over IP, on a host that relies on none of those. See
   // journal/packet-rings.md.

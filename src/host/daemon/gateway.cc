@@ -52,9 +52,9 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
           SpoolPath(config.state_dir), log,
           [this](spool::Report report) { loop_.Post([this, report = std::move(report)] { OnSpoolReport(report); }); }),
       peers_(
-          config.io_threads, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
+          pool_, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
           [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
-      connections_(config.io_threads, loop, log, *this, [this] { return peers_.sender().threads().Help(); }),
+      connections_(pool_, loop, log, *this),
       node_(config.node, *this, Now()) {
   node_.SetVoucherKeys(VoucherKeys(config));
   node_.SetApplicationEndpoints(ApplicationEndpoints(config));
@@ -139,8 +139,9 @@ Instant Gateway::Turn() {
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
   deadline = std::min(deadline, connections_.Flush(Party::kMate));
-  connections_.Flush(Party::kApplication);
-  return std::min(deadline, peers_.sender().Flush(now));
+  deadline = std::min(deadline, connections_.Flush(Party::kApplication));
+  deadline = std::min(deadline, peers_.sender().Flush(now));
+  return std::min(deadline, pool_.Dispatch(now));
 }
 
 Instant Gateway::RunNode(Instant now) {
@@ -154,6 +155,7 @@ Instant Gateway::RunNode(Instant now) {
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
   kernel_->SetLone(node_.is_lone_primary());
   peers_.OnTurnEnded();
+  pool_.UseWorkers(node_.pace().uses_threads);
   peers_.SetPace(node_.pace(), node_.is_calm());
   connections_.SetPace(node_.pace());
   return deadline;
@@ -236,7 +238,7 @@ Headroom::Work Gateway::work() const {
 // Heartbeats must prove that packets are getting out, so the node stands still with its helper. To the mate that is a
 // loop that hangs.
 bool Gateway::WaitsForHungHelper(Instant now) {
-  const bool hung_before = std::exchange(helper_hangs_, peers_.Hangs(now) || connections_.WriterHangs(now));
+  const bool hung_before = std::exchange(helper_hangs_, pool_.Hangs(now));
   if (helper_hangs_ && !hung_before) {
     hang_found_at_ = now;
     log_.Write(Severity::kWarning, "stalled", "A thread that carries traffic stands still, so the loop waits for it.");
@@ -266,7 +268,7 @@ Instant Gateway::HearMateUntilNow() {
 
 void Gateway::SetFence(Instant deadline) {
   kernel_->SetFence(deadline);
-  peers_.sender().threads().set_fence(deadline);
+  peers_.sender().set_fence(deadline);
 }
 
 void Gateway::Write(Severity severity, std::string_view event, std::string_view message) {

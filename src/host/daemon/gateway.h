@@ -8,7 +8,7 @@
 #include "host/kernel/kernel.h"
 #include "host/loop/core_watch.h"
 #include "host/loop/headroom.h"
-#include "host/loop/shard_threads.h"
+#include "host/loop/pool.h"
 #include "host/packets/peer_network.h"
 #include "host/search/search_sockets.h"
 #include "host/spool/spool_thread.h"
@@ -46,6 +46,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   SpoolThread& spools() { return spools_; }
   arbiter::Arbiter* arbiter_client() { return arbiter_.get(); }  // null for a single gateway
   node::Node& node() { return node_; }
+  Pool& pool() { return pool_; }
   PeerNetwork& peers() { return peers_; }
   Acceptor& acceptor() { return connections_.acceptor(); }  // for any thread
   std::span<const std::unique_ptr<HeartbeatSocket>> heartbeats() const { return heartbeats_; }
@@ -104,7 +105,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
     connections_.FinishDeferred();
     spools_.Push(std::move(order));
   }
-  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { shard_threads_.Run(tasks, task); }
+  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { pool_.RunTogether(tasks, task); }
   void Dispose(std::shared_ptr<void> garbage) override {
     connections_.FinishDeferred();
     disposal_.Push(std::move(garbage));
@@ -133,11 +134,11 @@ class Gateway final : private node::Environment, private Connections::Observer {
   size_t wal_bytes_unmeasured_ = 0;
   SpoolThread spools_;
   CourierConnections couriers_;
+  Pool pool_{config_.threads};
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   std::unique_ptr<SearchSockets> search_;
-  ShardThreads shard_threads_{config_.node.shards - 1};
   CoreWatch cores_;
   HugePages huge_pages_;
   size_t wasted_memory_ = 0;

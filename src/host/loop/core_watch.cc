@@ -63,7 +63,7 @@ void CoreWatch::FindThreads() {
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", error)) {
     std::string name;
     std::ifstream(task.path() / "comm") >> name;
-    if (name != "packets" && name != "streams" && name != "clients") continue;
+    if (name != "pool") continue;
     schedstats_.emplace_back(open((task.path() / "schedstat").c_str(), O_RDONLY | O_CLOEXEC));
   }
   schedstats_.emplace_back(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));

@@ -2,9 +2,10 @@
 
 #include <sys/epoll.h>
 
-#include <array>
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "host/system/channel.h"
 #include "host/system/clock.h"
@@ -16,7 +17,7 @@ enum class Urgency { kControl, kLoad };
 
 class Watch;
 
-// Waits for descriptors, and calls their handlers. For one thread, but for Post.
+// Waits for descriptors, and calls their handlers. For one thread, but for Post and Watch::Ring.
 class EventLoop {
  public:
   EventLoop();
@@ -34,7 +35,7 @@ class EventLoop {
   bool has_time(int percent) const { return Now() < handler_began_ + budget_ * percent / 100; }
 
   // Has the loop's thread run `task` soon, as control.
-  void Post(std::function<void()> task) { tasks_.Push(std::move(task)); }
+  void Post(std::function<void()> task);
 
  private:
   friend class Watch;
@@ -42,19 +43,22 @@ class EventLoop {
   bool Control(int operation, Watch& watch);
   [[nodiscard]] bool Add(Watch& watch);
   void Forget(Watch& watch);
-  void Call(const Watch& watch);
+  void Call(Watch& watch);
   void RunTasks();
 
   // Changing what is heeded costs nothing, because control is in both sets.
   FileDescriptor control_set_;
   FileDescriptor whole_set_;
-  std::array<epoll_event, 64> ready_;
-  size_t ready_count_ = 0;
+  std::vector<Watch*> ready_;    // null for one that has been destroyed since
   std::vector<Watch*> refused_;  // The kernel had no room for these. Each Wait offers them again.
   size_t rotation_ = 0;
   Duration budget_{};
   Instant handler_began_;
-  Channel<std::function<void()>> tasks_;
+  FileDescriptor alarm_ = NewBell();  // Nobody reads it, since only its edges count.
+  Mutex mutex_;
+  std::vector<std::function<void()>> tasks_;  // These three are under that.
+  std::vector<Watch*> rung_;
+  std::optional<Urgency> sleeps_heeding_;
   std::unique_ptr<Watch> tasks_watch_;
 };
 
@@ -63,9 +67,14 @@ class Watch {
  public:
   // The handler may destroy the watch, if that is the last thing that it does.
   Watch(EventLoop& loop, int descriptor, Urgency urgency, std::function<void()> handler);
+  // This one has no descriptor, and is only rung.
+  Watch(EventLoop& loop, Urgency urgency, std::function<void()> handler)
+      : Watch(loop, -1, urgency, std::move(handler)) {}
   Watch(const Watch&) = delete;
   ~Watch() { loop_.Forget(*this); }
 
+  // For any thread: has the handler called once more. That costs a system call only if it must wake the loop.
+  void Ring();
   // Whether to call the handler when the descriptor is writable, too.
   void WantWritable(bool wanted);
   bool wants_writable() const { return wants_writable_; }
@@ -78,6 +87,7 @@ class Watch {
   const Urgency urgency_;
   const std::function<void()> handler_;
   bool wants_writable_ = false;
+  std::atomic<bool> is_rung_ = false;  // changed under the loop's lock
 };
 
 }  // namespace hitless::host

@@ -5,6 +5,8 @@
 #include <bit>
 #include <cstring>
 
+#include "host/kernel/lapse.h"
+
 namespace hitless::host {
 namespace {
 
@@ -13,7 +15,16 @@ constexpr size_t kMaxBacklog = 256 * 1024;
 constexpr Duration kBusyWithin = 10ms;
 constexpr size_t kMostWaiting = 12;
 
+// Reading goes first: a packet that is not read is lost, whereas a backlog of output makes the engine bundle more.
+constexpr Duration kPatienceOfSending = 300us;
+
 }  // namespace
+
+PacketSender::PacketSender(Pool& pool, EventLog& log, FenceClock fence_clock)
+    : log_(log), fence_clock_(fence_clock), queues_(pool.threads()) {
+  for (SendQueue& queue : queues_)
+    jobs_.emplace_back(pool, kPatienceOfSending, [this, &queue] { return SendSome(queue); });
+}
 
 void PacketSender::Queue(const OutgoingPacket& packet) {
   const sctp::Datagram& datagram = packet.datagram;
@@ -31,7 +42,7 @@ void PacketSender::Queue(const OutgoingPacket& packet) {
   }
   if (with_waiting_ & bit) StopWaiting(number);
   hurried_ |= bit;
-  threads_.queue(QueueOf(number)).Add(packet);
+  queues_[QueueOf(number)].Add(packet);
 }
 
 void PacketSender::QueueAll(const sctp::SharedPackets& packets, absl::FunctionRef<OutgoingPacket(unsigned)> blank_for) {
@@ -40,11 +51,11 @@ void PacketSender::QueueAll(const sctp::SharedPackets& packets, absl::FunctionRe
   most_backlog_ += count;
   queued_ += count;
   while (with_waiting_ != 0) StopWaiting(std::countr_zero(with_waiting_));
-  const unsigned queues = threads_.queue_count();
+  const unsigned queues = queue_count();
   for (unsigned queue = 0; queue < queues; ++queue) {
     PeerQueueSet its_peers = 0;
     for (unsigned number = queue; number < kPeerQueues; number += queues) its_peers |= PeerQueueSet{1} << number;
-    threads_.queue(queue).AddPart(packets, its_peers, blank_for(queue));
+    queues_[queue].AddPart(packets, its_peers, blank_for(queue));
   }
 }
 
@@ -55,7 +66,7 @@ void PacketSender::StopWaiting(unsigned number) {
     ByteView& content = packet.datagram.packet;
     content = bytes.first(content.size());
     bytes = bytes.subspan(content.size());
-    threads_.queue(QueueOf(number)).Add(packet);
+    queues_[QueueOf(number)].Add(packet);
   }
   peer_queue.waiting.clear();
   peer_queue.bytes.clear();
@@ -65,11 +76,34 @@ void PacketSender::StopWaiting(unsigned number) {
 
 Instant PacketSender::Flush(Instant now) {
   const Instant deadline = StopWaitsThatAreOver(now);
-  for (unsigned number = 0; number < threads_.queue_count(); ++number) threads_.queue(number).Submit();
-  const bool done = threads_.Dispatch();
+  for (unsigned number = 0; number < queue_count(); ++number) {
+    if (queues_[number].Submit() && !IsLeaseInDoubt()) jobs_[number].Wake();
+  }
   most_backlog_ = backlog();
-  return done ? deadline : now;
+  return deadline;
 }
+
+Instant PacketSender::SendSome(SendQueue& queue) {
+  if (IsLeaseInDoubt()) return kNever;
+  Note(queue.Serve(in_gso_batches_, [this](uint32_t opening) { return IsLeaseLost() || opening != opening_; }));
+  return queue.backlog() > 0 ? kLongAgo : kNever;
+}
+
+// The count changes first, so that no packet of the last opening sees the new deadline.
+void PacketSender::set_fence(Instant deadline) {
+  if (IsLeaseLost() && fence_clock_() - kernel::kBriefLapse < deadline) ++opening_;
+  fence_ = deadline;
+}
+
+// A loop that is a few milliseconds late lets its lease lapse, and the fence would drop what is being sent. That is no
+// ordinary loss: usrsctp whose INIT ACK, or first HEARTBEAT ACK, went missing is slow at a failover long afterwards.
+bool PacketSender::IsLeaseInDoubt() const {
+  const Instant now = fence_clock_(), fence = fence_;
+  return now + kernel::kLeaseMargin >= fence && now - kernel::kBriefLapse < fence;
+}
+
+// The kernel's fence would drop them, but a host need not have one.
+bool PacketSender::IsLeaseLost() const { return fence_clock_() - kernel::kBriefLapse >= fence_.load(); }
 
 Instant PacketSender::StopWaitsThatAreOver(Instant now) {
   for (; hurried_ != 0; hurried_ &= hurried_ - 1) peer_queues_[std::countr_zero(hurried_)].hurried_at = now;

@@ -13,9 +13,8 @@ namespace {
 // A read of a socket that was empty a moment ago would bring the loop a batch of one or two.
 constexpr Duration kBetweenReads = 100us;
 constexpr Duration kBetweenReadsOfHeartbeats = 3ms;
-
-// One I/O thread is the loop, and from four on one is left to the thread that serves the link and the applications.
-unsigned PacketThreadsFor(unsigned io_threads) { return io_threads < 4 ? io_threads - 1 : io_threads - 2; }
+constexpr Duration kPatienceOfReading = 100us;
+constexpr int kReadsInStep = 4;
 
 // Raw sockets need a privilege, so they are opened only if they are wanted.
 bool UsesBareIp(const sctp::Config& config) {
@@ -27,16 +26,17 @@ bool UsesBareIp(const sctp::Config& config) {
 
 }  // namespace
 
-PeerNetwork::PeerNetwork(unsigned io_threads, EventLoop& loop, EventLog& log, PacketHandler handler,
+PeerNetwork::PeerNetwork(Pool& pool, EventLoop& loop, EventLog& log, PacketHandler handler,
                          std::function<void(const sctp::Datagram&)> on_protocol_unreachable)
-    : loop_(loop),
+    : pool_(pool),
+      loop_(loop),
       log_(log),
       handler_([this, handler = std::move(handler)](std::span<const sctp::Datagram> datagrams) {
         received_ += datagrams.size();
         handler(datagrams);
       }),
       on_protocol_unreachable_(std::move(on_protocol_unreachable)),
-      sender_(PacketThreadsFor(io_threads), log, std::bind_front(&PeerNetwork::ReadForLoop, this)) {}
+      sender_(pool, log) {}
 
 absl::Status PeerNetwork::Open(const Config& config, bool also_bare_ip) {
   const sctp::Config& sctp = config.node.sctp;
@@ -82,7 +82,7 @@ absl::Status PeerNetwork::OpenRings(const Config& config) {
 // All or none, since a reload that fails leaves the gateway running.
 absl::Status PeerNetwork::OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port) {
   Rings rings;
-  while (rings.send.size() < sender_.threads().queue_count()) {
+  while (rings.send.size() < sender_.queue_count()) {
     auto send = FrameSender::Open(interface, udp_port);
     if (!send.ok()) return send.status();
     rings.send.push_back(*std::move(send));
@@ -108,15 +108,18 @@ void PeerNetwork::FollowInterfaces() {
 }
 
 Intake& PeerNetwork::AddIntake(int descriptor, Intake::Read read, Duration between_reads) {
-  intakes_.at(intake_count_) =
-      std::make_unique<Intake>(descriptor, std::move(read), between_reads, loop_, space_, handler_);
-  return *intakes_[intake_count_++];
+  Intake& intake = *intakes_.emplace_back(
+      std::make_unique<Intake>(descriptor, std::move(read), between_reads, loop_, space_, handler_));
+  readers_
+      .emplace_back(pool_, kPatienceOfReading,
+                    [this, &intake, between_reads] { return ReadForLoop(intake, between_reads); })
+      .Wake();
+  return intake;
 }
 
 absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
   if (Find(local, transport)) return absl::OkStatus();
-  absl::StatusOr<PeerSocket> socket =
-      PeerSocket::Open(local, transport, udp_port, sender_.threads().queue_count(), log_);
+  absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, sender_.queue_count(), log_);
   if (!socket.ok()) return socket.status();
   const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
   const auto add_intake = [&](PeerSocket::Queue queue, Duration between_reads) {
@@ -174,7 +177,7 @@ void PeerNetwork::SendAll(const sctp::SharedPackets& packets, uint32_t mark) {
 OutgoingPacket PeerNetwork::BlankPacket(const PeerSocket& socket, unsigned queue, uint32_t mark) {
   const auto rings = rings_.find(&socket);
   FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
-  return {{}, socket.sender(queue), mark, frames, sender_.threads().opening()};
+  return {{}, socket.sender(queue), mark, frames, sender_.opening()};
 }
 
 const Uplink* PeerNetwork::UplinkToMate(const sctp::Route& route) const {
@@ -193,23 +196,21 @@ void PeerNetwork::SendWithHeaders(const PeerSocket& socket, const sctp::Datagram
   const sctp::Route bare{.local = route.local, .remote = way.routed_as, .transport = sctp::Transport::kIp};
   const uint16_t mtu = std::max(way.mtu, sctp::kMinPathMtu);
   for (const Bytes& fragment : wire::CutIntoFragments(envelope, datagram.packet, mtu)) {
-    sender_.Queue({{bare, fragment}, way.socket, mark, nullptr, sender_.threads().opening()});
+    sender_.Queue({{bare, fragment}, way.socket, mark, nullptr, sender_.opening()});
   }
 }
 
 void PeerNetwork::SetPace(const node::Pace& pace, bool heartbeats_may_wait) {
   pace_ = pace;
   sender_.set_wait_for_company(pace.wait_for_company);
-  sender_.threads().set_in_gso_batches(pace.heavy);
-  sender_.threads().set_caller_is_idle(pace.gather == 0s);
-  sender_.threads().set_in_use(pace.uses_threads);
-  const bool offloads = pace.offloads_receiving && sender_.threads().has_threads();
-  for (const auto& intake : intakes()) {
+  sender_.set_in_gso_batches(pace.heavy);
+  const bool offloads = pace.offloads_receiving && pool_.has_workers();
+  for (const auto& intake : intakes_) {
     using enum Intake::Mode;
     const bool may_wait = heartbeats_may_wait && std::ranges::count(heartbeat_intakes_, intake.get()) > 0;
     intake->SetMode(offloads ? kOffloaded : may_wait ? kPolled : kWatched);
   }
-  sender_.threads().SetReceiving(offloads);
+  if (offloads_ != offloads && !offloads_.exchange(offloads)) std::ranges::for_each(readers_, &Pool::Job::Wake);
 }
 
 void PeerNetwork::PollHeartbeats() {
@@ -218,13 +219,16 @@ void PeerNetwork::PollHeartbeats() {
 }
 
 void PeerNetwork::OnTurnEnded() {
-  for (const auto& intake : intakes()) intake->OnTurnEnded();
+  for (const auto& intake : intakes_) intake->OnTurnEnded();
 }
 
-bool PeerNetwork::ReadForLoop(ReceiveSpace& space) {
-  bool more = false;
-  for (const auto& intake : intakes()) more |= intake->ReadForLoop(space);
-  return more;
+Instant PeerNetwork::ReadForLoop(Intake& intake, Duration between_reads) {
+  thread_local ReceiveSpace space;
+  if (!offloads_) return kNever;
+  for (int reads = 0; reads < kReadsInStep; ++reads) {
+    if (!intake.ReadForLoop(space)) return Pool::TickAfter(Now() + between_reads);
+  }
+  return kLongAgo;
 }
 
 void PeerNetwork::WatchBacklog(Instant now) {
@@ -232,27 +236,17 @@ void PeerNetwork::WatchBacklog(Instant now) {
     marked_ = sender_.packets_queued();
     marked_at_ = now;
   }
-  sender_.threads().set_lagging(SendingLags(now));
 }
 
 Duration PeerNetwork::Behind(Instant now) const {
   Duration longest{};
-  for (const auto& intake : intakes()) longest = std::max(longest, intake->wait(now));
+  for (const auto& intake : intakes_) longest = std::max(longest, intake->wait(now));
   return longest;
-}
-
-bool PeerNetwork::Hangs(Instant now) {
-  constexpr Duration kHang = 200ms;
-  constexpr Duration kLookEvery = 25ms;
-  if (now < progress_at_ + kLookEvery) return false;
-  if (OldestHelperRead() < now - kHang) return true;
-  if (!sender_.threads().IsStuck()) progress_at_ = now;
-  return now >= progress_at_ + kHang;
 }
 
 Instant PeerNetwork::OldestHelperRead() const {
   Instant oldest = kNever;
-  for (const auto& intake : intakes()) oldest = std::min(oldest, intake->helper_read_at());
+  for (const auto& intake : intakes_) oldest = std::min(oldest, intake->helper_read_at());
   return oldest;
 }
 

@@ -4,7 +4,6 @@
 
 #include "host/config/config.h"
 #include "host/kernel/config.h"
-#include "host/kernel/fence_state.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/frame_sender.h"
 #include "host/packets/intake.h"
@@ -20,7 +19,7 @@ namespace hitless::host {
 class PeerNetwork {
  public:
   PeerNetwork(
-      unsigned io_threads, EventLoop& loop, EventLog& log, PacketHandler handler,
+      Pool& pool, EventLoop& loop, EventLog& log, PacketHandler handler,
       std::function<void(const sctp::Datagram&)> on_protocol_unreachable = [](const sctp::Datagram&) {});
 
   // Opens the sockets that `config` needs and that are not open yet.
@@ -35,23 +34,18 @@ class PeerNetwork {
   // Call these before and after each turn of the node.
   void PollHeartbeats();
   void OnTurnEnded();
-  // Call it every turn. While the packets that are to be sent lag, the loop helps to send them.
+  // Call it every turn.
   void WatchBacklog(Instant now);
   // How long packets have waited to be sent, or a socket for its helper thread, as when that gets no core.
   Duration WaitForThreads(Instant now) const { return now - std::min({marked_at_, OldestHelperRead(), now}); }
   // How long the packets of established associations wait for the loop.
   Duration Behind(Instant now) const;
-  // Whether a helper has done nothing at all for some peer, or some socket, for a fifth of a second or more.
-  bool Hangs(Instant now);
 
   PacketSender& sender() { return sender_; }
   const PacketSender& sender() const { return sender_; }
   uint64_t packets_received() const { return received_; }
 
  private:
-  static constexpr size_t kMostSockets = 6 * kFenceAddresses;  // with both transports, heartbeats and rings
-  static constexpr Duration kLag = 10ms;
-
   // For packets whose IP headers are ours.
   struct RawWay {
     int socket = -1;
@@ -59,9 +53,7 @@ class PeerNetwork {
     uint16_t mtu = 0;
   };
 
-  bool SendingLags(Instant now) const { return marked_at_ < now - kLag; }
-  bool ReadForLoop(ReceiveSpace& space);
-  std::span<const std::unique_ptr<Intake>> intakes() const { return std::span(intakes_).first(intake_count_); }
+  Instant ReadForLoop(Intake& intake, Duration between_reads);
   Instant OldestHelperRead() const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
@@ -74,6 +66,7 @@ class PeerNetwork {
   void SendWithHeaders(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark, const RawWay& way);
   void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
 
+  Pool& pool_;
   EventLoop& loop_;
   EventLog& log_;
   PacketHandler handler_;
@@ -89,9 +82,7 @@ class PeerNetwork {
     std::vector<std::unique_ptr<FrameSender>> send;  // by queue
   };
   absl::flat_hash_map<const PeerSocket*, Rings> rings_;
-  // A reload may add one while the packet threads go through the others.
-  std::array<std::unique_ptr<Intake>, kMostSockets> intakes_;
-  std::atomic<size_t> intake_count_ = 0;
+  std::vector<std::unique_ptr<Intake>> intakes_;
   std::vector<Intake*> heartbeat_intakes_;
   node::Pace pace_;
   std::deque<Watch> handshake_watches_;
@@ -99,8 +90,10 @@ class PeerNetwork {
   uint32_t last_fragmented_ = static_cast<uint32_t>(RandomNumber());  // its IP identification
   uint64_t marked_ = 0;                                               // so many packets had been queued
   Instant marked_at_;
-  Instant progress_at_;
-  PacketSender sender_;  // last, since its threads use the rest
+  std::atomic<bool> offloads_ = false;
+  // These are last, since their jobs use the rest.
+  std::deque<Pool::Job> readers_;  // one for each intake
+  PacketSender sender_;
 };
 
 }  // namespace hitless::host

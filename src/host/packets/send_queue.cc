@@ -7,8 +7,6 @@ namespace {
 
 // Enough that the busiest peer keeps up, though it is served only once in a round.
 constexpr size_t kPacketsPerPeerInRound = 3 * kMaxPacketsAtOnce;
-// Several times what the largest system call takes.
-constexpr Duration kLongestClaim = 5ms;
 
 }  // namespace
 
@@ -29,17 +27,17 @@ void SendQueue::AddPart(const sctp::SharedPackets& packets, PeerQueueSet peers, 
   open_packets_ += count;
 }
 
-void SendQueue::Submit() {
-  if (open_.empty()) return;
+bool SendQueue::Submit() {
+  if (open_.empty()) return backlog_ > 0;
   const std::lock_guard lock(mutex_);
   std::move(open_.begin(), open_.end(), std::back_inserter(submitted_));
   open_.clear();
   backlog_ += std::exchange(open_packets_, 0);
+  return true;
 }
 
-std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
-                                            const std::function<bool(uint32_t opening)>& too_late) {
-  if (backlog_ == 0 || !claim_.Take()) return std::nullopt;
+SendOutcome SendQueue::Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late) {
+  if (backlog_ == 0) return {};
   if (round_.empty()) {
     SortByPeer();
     PlanRound(in_gso_batches);
@@ -51,13 +49,9 @@ std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
     sent_of_round_ = 0;
     FreeSentBatches();
   }
-  ++served_;
   backlog_ -= outcome.taken;
-  claim_.Release();
   return outcome;
 }
-
-void SendQueue::HurryClaimant() { claim_.HurryIfOlderThan(kLongestClaim); }
 
 void SendQueue::UnpackPart(Batch& batch) {
   const sctp::PacketList& list = *batch.part->list;

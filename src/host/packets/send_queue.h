@@ -5,7 +5,6 @@
 
 #include "host/packets/gso_batches.h"
 #include "host/packets/packet_batch.h"
-#include "host/system/claim.h"
 #include "sctp/types/packet_list.h"
 
 namespace hitless::host {
@@ -22,20 +21,17 @@ using PeerQueueSet = uint64_t;
 // for long.
 class SendQueue {
  public:
-  // For the loop. Add copies the packet, and Submit lets the other threads see all that were added.
+  // For the loop. Add copies the packet, and Submit lets the other threads see all that were added. It returns whether
+  // any wait.
   void Add(const OutgoingPacket& packet);
-  void Submit();
+  bool Submit();
   // As Add for each packet to those peers, but it keeps only a reference.
   void AddPart(const sctp::SharedPackets& packets, PeerQueueSet peers, const OutgoingPacket& blank);
 
-  // For any thread. It makes one system call, unless there is nothing to send or another thread is at it.
-  std::optional<SendOutcome> Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late);
-  // If another thread has been in the middle of that for long, it finishes in real time. For the loop.
-  void HurryClaimant();
+  // For any one thread at a time. It makes one system call, unless there is nothing to send.
+  SendOutcome Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late);
 
   size_t backlog() const { return backlog_; }  // submitted
-  bool is_being_served() const { return claim_.is_taken(); }
-  uint64_t times_served() const { return served_; }
 
  private:
   struct Part {
@@ -44,7 +40,7 @@ class SendQueue {
     OutgoingPacket blank;
   };
   struct Batch {
-    SpareBatches<OutgoingPacket>::Batch packets;  // For a part, the claimant makes these.
+    SpareBatches<OutgoingPacket>::Batch packets;  // For a part, Serve makes these.
     std::optional<Part> part;
   };
   struct PeerQueue {
@@ -65,10 +61,8 @@ class SendQueue {
   std::vector<Batch> submitted_;
   SpareBatches<OutgoingPacket> spares_;
   std::atomic<size_t> backlog_ = 0;
-  std::atomic<uint64_t> served_ = 0;
-  Claim claim_;
 
-  // The claimant's.
+  // For whoever serves it.
   alignas(kCacheLine) std::vector<Batch> arrived_;
   std::deque<Batch> batches_;  // that the peers' queues or the round point into
   uint64_t first_batch_ = 0;   // its number

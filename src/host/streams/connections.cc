@@ -17,29 +17,33 @@ constexpr double kReclaimBelow = 0.75;        // of either
 constexpr size_t kWorthLending = 192 * kKiB;  // a backlog being delivered, or a snapshot
 constexpr size_t kMostWrittenInTurn = 2 * kMiB;
 
+constexpr Duration kPatienceOfLink = 30us;  // All output waits for its round trip.
+constexpr Duration kPatienceOfApplication = 150us;
+constexpr Duration kReclaimAgainAfter = 100us;
+
 Urgency UrgencyOf(Party party) { return party == Party::kMate ? Urgency::kControl : Urgency::kLoad; }
 
 }  // namespace
 
-Connections::Connections(unsigned io_threads, EventLoop& loop, EventLog& log, Observer& observer,
-                         StreamThread::SpareWork spare_work)
-    : loop_(loop),
+Connections::Connections(Pool& pool, EventLoop& loop, EventLog& log, Observer& observer)
+    : pool_(pool),
+      loop_(loop),
       log_(log),
       observer_(observer),
       acceptor_(
           log, [this](Acceptor::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); },
-          [this](auto credentials) { loop_.Post([this, credentials] { OnCredentials(credentials); }); }) {
-  if (io_threads > 1) link_.thread = applications_.thread = &threads_.emplace_back(std::move(spare_work));
-  if (io_threads > 3) applications_.thread = &threads_.emplace_back(nullptr, "clients");
-}
+          [this](auto credentials) { loop_.Post([this, credentials] { OnCredentials(credentials); }); }) {}
 
-bool Connections::WriterHangs(Instant now) {
-  return std::ranges::count_if(threads_, [&](StreamThread& thread) { return thread.Hangs(now); }) > 0;
+// The pool may not have come to what the loop said last, such as a hand-over.
+Connections::Connection::~Connection() {
+  if (!loan) return;
+  loan.reset();
+  stream->Write(kMostWrittenInTurn);
 }
 
 void Connections::Count(Connection& connection, size_t bytes) {
   connection.throughput.Add(bytes);
-  GroupOf(connection.party).throughput.Add(bytes);
+  ThroughputOf(connection.party).Add(bytes);
 }
 
 ConnectionId Connections::OpenLink(pair::Network network) {
@@ -79,6 +83,7 @@ Stream* Connections::PrepareSend(ConnectionId id, size_t size) {
     return nullptr;
   }
   Count(*connection, size);
+  connection->has_output = true;
   ListForFlush(id, *connection);
   return connection->stream.get();
 }
@@ -90,7 +95,8 @@ size_t Connections::Backlog(ConnectionId id) {
 
 transport::Quality Connections::Measure(ConnectionId id) {
   const Connection* connection = FindOpen(id);
-  return connection ? connection->stream->quality() : transport::Quality{};
+  if (!connection) return {};
+  return connection->loan ? connection->stream->quality() : connection->stream->carrier().quality();
 }
 
 void Connections::Close(ConnectionId id) {
@@ -109,55 +115,58 @@ Instant Connections::Flush(Party party) {
     if (connection.party != party) return false;
     connection.listed = false;
     if (connection.stream) deadline = std::min(deadline, Tend(id, connection));
-    if (connection.stream && connection.stream->has_remainder())
-      deadline = std::min(deadline, TendRemainder(id, connection));
-    if (!connection.closed) return !connection.listed;
+    if (FindOpen(id) && connection.stream->has_read_ahead()) deadline = std::min(deadline, TendReadAhead(connection));
+    if (!connection.closed || connection.loan) return !connection.listed;
     connections_.erase(found);
     return true;
   });
-  if (Group& group = GroupOf(party); std::exchange(group.has_news, false)) group.thread->Wake();
   return deadline;
 }
 
 // An overloaded loop reads few requests, and can least afford to decrypt them.
 bool Connections::IsWorthLending(Connection& connection) {
-  Group& group = GroupOf(connection.party);
-  if (!group.thread || !uses_thread_) return false;
-  const Stream& stream = *connection.stream;
+  const bool is_lent = connection.loan.has_value();
+  if (!pool_.has_workers() || connection.closed || (is_lent && connection.loan->job().is_stopped())) return false;
   const Instant now = Now();
-  const double bar = stream.lent() ? kReclaimBelow : 1;
-  const bool group_is_busy = group.throughput.BytesPerSecond(now) >= bar * kLendAt || loop_is_busy_;
-  return (connection.throughput.BytesPerSecond(now) >= bar * kMoreThanPings && group_is_busy) ||
-         stream.backlog() >= (stream.lent() ? 1 : kWorthLending);
+  const double bar = is_lent ? kReclaimBelow : 1;
+  const bool party_is_busy = ThroughputOf(connection.party).BytesPerSecond(now) >= bar * kLendAt || loop_is_busy_;
+  return (connection.throughput.BytesPerSecond(now) >= bar * kMoreThanPings && party_is_busy) ||
+         connection.stream->backlog() >= (is_lent ? 1 : kWorthLending);
 }
 
 // A lent connection stays listed, so that it is taken back once it is quiet.
 Instant Connections::Tend(ConnectionId id, Connection& connection) {
-  Stream& stream = *connection.stream;
-  stream.ReleaseDeferred();
-  const bool is_worth_lending = IsWorthLending(connection);
-  if (is_worth_lending && !stream.lent()) Lend(id, connection);
-  if (!stream.lent()) {
+  connection.stream->ReleaseDeferred();
+  connection.listed = true;
+  if (!IsWorthLending(connection)) {
+    if (!Reclaim(connection)) return Now() + kReclaimAgainAfter;
     if (!connection.watch) WatchCarrier(id, connection);
     return Write(connection);
   }
-  if (!is_worth_lending) stream.Reclaim();
-  GroupOf(connection.party).has_news |= stream.PollNews() || connection.closed;
-  connection.listed = true;
+  connection.watch.reset();
+  const Duration patience = connection.party == Party::kMate ? kPatienceOfLink : kPatienceOfApplication;
+  if (!connection.loan) connection.loan.emplace(pool_, patience, *connection.stream, *connection.bell);
+  if (std::exchange(connection.has_output, false)) connection.loan->job().Wake();
   return kNever;
 }
 
-Instant Connections::TendRemainder(ConnectionId id, Connection& connection) {
+bool Connections::Reclaim(Connection& connection) {
+  if (connection.loan && connection.loan->job().Stop()) connection.loan.reset();
+  return !connection.loan;
+}
+
+Instant Connections::TendReadAhead(Connection& connection) {
   connection.listed = true;
   const Instant due = connection.read_at + node::Pace::kNowAndThen;
-  if (!observer_.WantsRequests() && Now() < due) return due;
-  Recall(id, connection);
+  if (connection.party == Party::kApplication && !observer_.WantsRequests() && Now() < due) return due;
+  connection.bell->Ring();
   return kNever;
 }
 
 Instant Connections::Write(Connection& connection) {
   Stream& stream = *connection.stream;
   const bool took_all = stream.Write(kMostWrittenInTurn);
+  stream.ReleaseDeferred();
   const bool has_more = stream.backlog() > 0;
   // It stays listed while it has a backlog, since the loop may not be heeding its watch.
   connection.listed = has_more || stream.carrier().needs_tending();
@@ -166,36 +175,24 @@ Instant Connections::Write(Connection& connection) {
   return kNever;
 }
 
-void Connections::Lend(ConnectionId id, Connection& connection) {
-  if (!connection.stream->Lend()) return;
-  connection.watch.reset();
-  connection.lifeline_watch.reset();
-  if (!connection.bell_watch) {
-    connection.bell_watch.emplace(loop_, connection.stream->bell(), UrgencyOf(connection.party),
-                                  [this, id] { OnReady(id); });
-  }
-  GroupOf(connection.party).thread->Take(connection.stream, /*urgent=*/connection.party == Party::kMate);
+void Connections::WatchCarrier(ConnectionId id, Connection& connection) {
+  const Carrier& carrier = connection.stream->carrier();
+  connection.watch.emplace(loop_, carrier.descriptor(), UrgencyOf(connection.party), [this, id] { OnReady(id); });
+  if (carrier.holds_unread()) connection.bell->Ring();
 }
 
-void Connections::WatchCarrier(ConnectionId id, Connection& connection) {
-  Carrier& carrier = connection.stream->carrier();
-  connection.watch.emplace(loop_, carrier.descriptor(), UrgencyOf(connection.party), [this, id] { OnReady(id); });
-  if (const std::optional<int> lifeline = carrier.lifeline()) {
-    connection.lifeline_watch.emplace(loop_, *lifeline, Urgency::kControl, [this, id, &carrier] {
-      carrier.OnLifelineReadable();
-      OnReady(id);
-    });
-  }
-  if (carrier.holds_unread()) Recall(id, connection);
+void Connections::OnLifelineReadable(ConnectionId id, Connection& connection) {
+  if (!Reclaim(connection)) return;
+  connection.stream->carrier().OnLifelineReadable();
+  OnReady(id);
 }
 
 Duration Connections::Behind(Party party, Instant now) const {
-  const StreamThread* const thread = (party == Party::kMate ? link_ : applications_).thread;
   Duration longest{};
   for (const auto& [id, connection] : connections_) {
     if (connection.party != party) continue;
     longest = std::max(longest, connection.queue_delay.wait(now));
-    if (connection.stream && connection.stream->lent()) longest = std::max(longest, thread->Lateness(now));
+    if (connection.loan) longest = std::max(longest, connection.loan->job().Lateness(now));
   }
   return longest;
 }
@@ -217,6 +214,11 @@ void Connections::Adopt(Acceptor::Arrival arrival) {
   connection.identity = arrival.identity;
   connection.proof = std::move(arrival.proof);
   connection.stream = std::move(arrival.stream);
+  connection.bell.emplace(loop_, UrgencyOf(connection.party), [this, id] { OnReady(id); });
+  if (const std::optional<int> lifeline = connection.stream->carrier().lifeline()) {
+    connection.lifeline_watch.emplace(loop_, *lifeline, Urgency::kControl,
+                                      [this, id, &connection] { OnLifelineReadable(id, connection); });
+  }
   WatchCarrier(id, connection);
   ListForFlush(id, connection);
   observer_.OnOpened(arrival.party, id, std::move(arrival.identity));
@@ -251,20 +253,22 @@ void Connections::OnReady(ConnectionId id) {
     const bool held_back = connection->party == Party::kApplication && !observer_.WantsRequests();
     if (held_back && Now() < connection->read_at + node::Pace::kNowAndThen) return;
     if (held_back) connection->read_at = Now();
+    if (!connection->loan && !stream.has_read_ahead() && stream.wants_input()) stream.ReadAhead(*scratch_, 0);
     const size_t size = ReadOnce(id, *connection, held_back ? request_ration_ : SIZE_MAX);
     taken += size;
     Count(*connection, size);
     ListForFlush(id, *connection);
     if (stream.ended()) return Drop(id, stream.carrier().has_timed_out() ? &Observer::OnHungUp : &Observer::OnClosed);
-    if (!stream.drained() && MayReadOn(connection->party)) continue;
-    if (stream.holds_unread()) Recall(id, *connection);
-    return connection->queue_delay.Note(Now(), taken, stream.Unread());
+    const bool has_more = stream.has_read_ahead() || (!connection->loan && stream.has_left_input());
+    if (has_more && MayReadOn(connection->party)) continue;
+    if (!connection->loan && stream.carrier().holds_unread()) connection->bell->Ring();
+    return connection->queue_delay.Note(Now(), taken, stream.unread());
   }
 }
 
 size_t Connections::ReadOnce(ConnectionId id, Connection& connection, size_t most) {
   if (connection.stream->decodes_frames()) {
-    const size_t size = connection.stream->ReadFrames(*scratch_, most, frames_);
+    const size_t size = connection.stream->ReadFrames(most, frames_);
     if (size > 0) observer_.OnFrames(id, size, frames_);
     frames_.clear();
     return size;
@@ -274,24 +278,18 @@ size_t Connections::ReadOnce(ConnectionId id, Connection& connection, size_t mos
   return bytes.size();
 }
 
-void Connections::Recall(ConnectionId id, Connection& connection) {
-  if (std::exchange(connection.recalled, true)) return;
-  loop_.Post([this, id] {
-    if (Connection* recalled = FindOpen(id)) recalled->recalled = false;
-    OnReady(id);
-  });
-}
-
 bool Connections::MayReadOn(Party party) const {
   if (party == Party::kMate) return loop_.has_time(node::TurnShares::kLink);
   return !applications_yield_ && observer_.WantsRequests() && loop_.has_time(node::TurnShares::kRequests);
 }
 
 void Connections::Drop(ConnectionId id, void (Observer::*tell)(Party, ConnectionId)) {
-  const auto dropped = connections_.extract(id);
-  if (dropped && dropped.mapped().stream && dropped.mapped().stream->lent())
-    GroupOf(dropped.mapped().party).has_news = true;
-  if (dropped && !dropped.mapped().closed) (observer_.*tell)(dropped.mapped().party, id);
+  const auto found = connections_.find(id);
+  if (found == connections_.end()) return;
+  const Party party = found->second.party;
+  const bool was_closed = std::exchange(found->second.closed, true);
+  if (Reclaim(found->second)) connections_.erase(found);
+  if (!was_closed) (observer_.*tell)(party, id);
 }
 
 Connections::Connection* Connections::FindOpen(ConnectionId id) {

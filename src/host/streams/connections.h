@@ -1,11 +1,10 @@
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "host/loop/queue_delay.h"
 #include "host/streams/acceptor.h"
-#include "host/streams/stream_thread.h"
+#include "host/streams/loan.h"
 #include "host/streams/throughput.h"
 #include "node/load_controller.h"
 
@@ -14,7 +13,7 @@ namespace hitless::host {
 // The link's connections and the applications', as the loop's thread sees them.
 //
 // The loop serves a quiet connection itself, since waking a thread would cost more than the work. While a party's
-// connections are busy between them, it lends them to that party's StreamThread.
+// connections are busy between them, it lends them to the pool.
 class Connections {
  public:
   // Called only from the loop's Dispatch.
@@ -32,9 +31,7 @@ class Connections {
     virtual bool WantsRequests() const { return true; }
   };
 
-  // With one I/O thread the loop serves every connection itself. With under four, the parties share a thread.
-  Connections(unsigned io_threads, EventLoop& loop, EventLog& log, Observer& observer,
-              StreamThread::SpareWork spare_work = {});
+  Connections(Pool& pool, EventLoop& loop, EventLog& log, Observer& observer);
 
   Acceptor& acceptor() { return acceptor_; }
 
@@ -54,7 +51,6 @@ class Connections {
   // Writes what the turn has sent to `party`, or has it written. Returns when to call it again, if nothing else
   // happens.
   Instant Flush(Party party);
-  bool WriterHangs(Instant now);
 
   // How long that party's bytes wait for the loop.
   Duration Behind(Party party, Instant now) const;
@@ -62,60 +58,52 @@ class Connections {
   void SetPace(const node::Pace& pace) {
     applications_yield_ = pace.requests != node::Pace::Requests::kAll;
     request_ration_ = pace.request_ration;
-    uses_thread_ = pace.uses_threads;
     loop_is_busy_ = pace.heavy;
   }
 
  private:
   struct Connection {
-    ~Connection() {
-      if (stream) stream->Abandon();
-    }
+    ~Connection();
 
     Party party;
     std::string identity;
     Credentials::Proof proof;
     std::shared_ptr<Stream> stream;  // null while it is being dialled
-    std::optional<Watch> watch;      // These two are of its carrier, while the stream is not lent.
+    std::optional<Watch> watch;      // of its carrier, while the stream is not lent
     std::optional<Watch> lifeline_watch;
-    std::optional<Watch> bell_watch;  // once it has been
+    std::optional<Watch> bell;  // for input that no descriptor shows
+    std::optional<Loan> loan;
     Throughput throughput;
     QueueDelay queue_delay;
     Instant read_at = kLongAgo;
-    bool recalled = false;    // the loop has been asked to come back for what its carrier holds
+    bool has_output = false;  // that its loan has not been told of
     bool closed = false;      // by the observer, who hears no more of it
     bool overflowed = false;  // so it takes nothing more, and the observer is about to hear
     bool listed = false;      // in `unflushed_`
   };
 
-  // What the connections of one party have in common.
-  struct Group {
-    Throughput throughput;
-    StreamThread* thread = nullptr;
-    bool has_news = false;  // for that
-  };
-
-  Group& GroupOf(Party party) { return party == Party::kMate ? link_ : applications_; }
+  Throughput& ThroughputOf(Party party) { return party == Party::kMate ? link_ : applications_; }
   void Count(Connection& connection, size_t bytes);
   bool IsWorthLending(Connection& connection);
   // Returns the stream that is to be sent `size` bytes, if it is open and has room.
   Stream* PrepareSend(ConnectionId id, size_t size);
   Instant Tend(ConnectionId id, Connection& connection);
-  Instant TendRemainder(ConnectionId id, Connection& connection);
+  Instant TendReadAhead(Connection& connection);
   Instant Write(Connection& connection);
-  void Lend(ConnectionId id, Connection& connection);
+  static bool Reclaim(Connection& connection);
   void WatchCarrier(ConnectionId id, Connection& connection);
+  void OnLifelineReadable(ConnectionId id, Connection& connection);
   void Adopt(Acceptor::Arrival arrival);
   std::optional<std::string> WhyRefuse(const Acceptor::Arrival& application) const;
   void OnCredentials(std::shared_ptr<const Credentials> credentials);
   void OnReady(ConnectionId id);
   size_t ReadOnce(ConnectionId id, Connection& connection, size_t most);
-  void Recall(ConnectionId id, Connection& connection);
   bool MayReadOn(Party party) const;
   void Drop(ConnectionId id, void (Observer::*tell)(Party, ConnectionId) = &Observer::OnClosed);
   Connection* FindOpen(ConnectionId id);
   void ListForFlush(ConnectionId id, Connection& connection);
 
+  Pool& pool_;
   EventLoop& loop_;
   EventLog& log_;
   Observer& observer_;
@@ -123,15 +111,13 @@ class Connections {
   ConnectionId last_id_;
   bool applications_yield_ = false;
   size_t request_ration_ = SIZE_MAX;
-  bool uses_thread_ = true;
   bool loop_is_busy_ = false;
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();
   std::vector<mailbox::ReadFrame> frames_;
-  std::list<StreamThread> threads_;
-  Group link_;
-  Group applications_;
+  Throughput link_;
+  Throughput applications_;
   Acceptor acceptor_;
 };
 

@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "base/assert.h"
+#include "base/time.h"
 
 namespace hitless::host {
 
@@ -18,6 +19,11 @@ class Semaphore {
   void Release() { sem_post(&semaphore_); }
   void Acquire() {
     while (sem_wait(&semaphore_) != 0) HITLESS_ASSERT(errno == EINTR);
+  }
+  // It may give up early.
+  void AcquireUntil(Instant deadline) {
+    const timespec until = {deadline.time_since_epoch() / 1s, (deadline.time_since_epoch() % 1s).count()};
+    deadline == kNever ? sem_wait(&semaphore_) : sem_clockwait(&semaphore_, CLOCK_MONOTONIC, &until);
   }
 
  private:

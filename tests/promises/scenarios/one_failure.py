@@ -10,7 +10,7 @@ ENDS = [
     "peer_aborts kill primary",
 ]
 SINGLE = CRASHES + PAUSES + CABLES + PLANNED + ARBITER + ENDS
-THREADS = "hitless heartbeat packets streams acceptor arbiter kernel log disposal admin".split()
+THREADS = "hitless heartbeat pool pool acceptor arbiter kernel log disposal admin".split()
 
 SCENARIOS = {
     "calm": Scenario(["nothing 15"], seconds=0),
@@ -56,7 +56,7 @@ SCENARIOS = {
     "rings": Scenario(
         CORE + either("cut * all rx", "unplug * peers") + ["new_peer_mac; wait 4"],
         seconds=60,
-        process="packet_rings = true\nio_threads = 4",
+        process="packet_rings = true\nthreads = 4",
         transport="ip",
         gap=(0.8, 1.2),
     ),
@@ -139,7 +139,7 @@ SCENARIOS = {
     "threads": Scenario(
         [f"hang {role} {thread} 4" for thread in THREADS for role in ("primary", "standby")],
         seconds=0,
-        process="io_threads = 4",
+        process="threads = 4",
         gap=(0.5, 0.5),
     ),
     "stutter": Scenario(either("stutter *", "stutter *"), seconds=0),

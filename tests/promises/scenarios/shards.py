@@ -2,7 +2,7 @@
 
 from .common import Scenario, either
 
-SIDE_BY_SIDE = "state_threads = 3\nalways_parallel = true\nio_threads = 4"
+SIDE_BY_SIDE = "threads = 4\nalways_parallel = true"
 # Each of these is also run so, with "-shards" after its name.
 ALSO_WITH_SHARDS = """adoption plain shadowing twins workers relays flood large large-little-memory wraps holding
     multihomed hostile block spool resume at-once rated""".split()
@@ -15,7 +15,7 @@ SCENARIOS = {
             ["lose_address; pulses 27; unspoil; pulses 12"] * 4,
             seconds=0,
             multihomed="planes",
-            process=f"state_threads = {count}\nalways_parallel = true",
+            process=f"threads = {count}\nalways_parallel = true",
             peers=60,
             associations=2040,
             rate=10000,
@@ -26,7 +26,7 @@ SCENARIOS = {
         for count in (2, 4)
     },
     "hung-shards": Scenario(
-        either("hang * shards 1", "hang * shards 1", "hang * clients 1"),
+        either("hang * pool 1", "hang * pool 1", "hang * pool 1"),
         seconds=0,
         process=SIDE_BY_SIDE,
         gap=(0.5, 0.5),

@@ -1,14 +1,16 @@
-#include "host/streams/stream_thread.h"
+#include "host/streams/loan.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
+
+#include <map>
 
 #include "frozen_thread.h"
 
 namespace hitless::host {
 namespace {
 
-class StreamThreadTest : public testing::Test {
+class LoanTest : public testing::Test {
  protected:
   // Returns a stream with more to write than its socket holds.
   std::shared_ptr<Stream> Overfull() {
@@ -21,8 +23,18 @@ class StreamThreadTest : public testing::Test {
   }
 
   void Lend(const std::shared_ptr<Stream>& stream) {
-    ASSERT_TRUE(stream->Lend());
-    thread_.Take(stream, /*urgent=*/false);
+    streams_.push_back(stream);
+    loans_.try_emplace(stream.get(), pool_, 0us, *stream, bell_);
+    pool_.Dispatch(Now());
+  }
+  bool IsLent(const std::shared_ptr<Stream>& stream) const { return loans_.contains(stream.get()); }
+  void ChangeHands(const std::shared_ptr<Stream>& stream) {
+    if (!IsLent(stream)) return Lend(stream);
+    if (loans_.at(stream.get()).job().Stop()) loans_.erase(stream.get());
+  }
+  // As the owner does before it reads.
+  void ReadAheadUnlessLent(const std::shared_ptr<Stream>& stream) {
+    if (!IsLent(stream) && stream->wants_input()) stream->ReadAhead(*scratch_, 0);
   }
 
   static bool Eventually(auto&& condition) {
@@ -33,10 +45,15 @@ class StreamThreadTest : public testing::Test {
   }
 
   std::vector<FileDescriptor> readers_;
-  StreamThread thread_;
+  const std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique<Stream::Scratch>();
+  EventLoop loop_;
+  Watch bell_{loop_, Urgency::kLoad, [] {}};
+  Pool pool_{2};
+  std::vector<std::shared_ptr<Stream>> streams_;
+  std::map<Stream*, Loan> loans_;
 };
 
-TEST_F(StreamThreadTest, ReaderThatHasStoppedHoldsUpNoOther) {
+TEST_F(LoanTest, ReaderThatHasStoppedHoldsUpNoOther) {
   const std::shared_ptr<Stream> stopped = Overfull(), reading = Overfull();
   Lend(stopped);
   Lend(reading);
@@ -48,9 +65,8 @@ TEST_F(StreamThreadTest, ReaderThatHasStoppedHoldsUpNoOther) {
   EXPECT_GT(stopped->backlog(), 0);
 }
 
-TEST_F(StreamThreadTest, BytesStayInOrderAndTheEndComesLastHoweverOftenTheStreamChangesHands) {
+TEST_F(LoanTest, BytesStayInOrderAndTheEndComesLastHoweverOftenTheStreamChangesHands) {
   const std::shared_ptr<Stream> stream = Overfull();
-  const auto scratch = std::make_unique<Stream::Scratch>();
   Bytes sent(6 * kMiB), received;
   for (size_t i = 0; i < sent.size(); ++i) sent[i] = static_cast<uint8_t>(i % 251);
   size_t written = 0;
@@ -58,18 +74,17 @@ TEST_F(StreamThreadTest, BytesStayInOrderAndTheEndComesLastHoweverOftenTheStream
     written +=
         std::max<ssize_t>(send(readers_[0].get(), sent.data() + written, sent.size() - written, MSG_NOSIGNAL), 0);
     if (written == sent.size()) shutdown(readers_[0].get(), SHUT_WR);
-    Append(received, stream->Read(*scratch));
-    if (round % 7 == 0) stream->lent() ? stream->Reclaim() : Lend(stream);
-    if (stream->PollNews()) thread_.Wake();
+    ReadAheadUnlessLent(stream);
+    Append(received, stream->Read(*scratch_));
+    if (round % 7 == 0) ChangeHands(stream);
   }
   EXPECT_TRUE(stream->ended());
   EXPECT_TRUE(received == sent);
 }
 
-TEST_F(StreamThreadTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChangesHands) {
+TEST_F(LoanTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChangesHands) {
   const std::shared_ptr<Stream> stream = Overfull();
   stream->DecodeFrames();
-  const auto scratch = std::make_unique<Stream::Scratch>();
   const auto payload_of = [](size_t number) { return Bytes(1 + number * number * 37 % 70'000, number % 251); };
   Bytes sent;
   std::vector<size_t> ends;
@@ -82,10 +97,10 @@ TEST_F(StreamThreadTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChang
     written +=
         std::max<ssize_t>(send(readers_[0].get(), sent.data() + written, sent.size() - written, MSG_NOSIGNAL), 0);
     if (written == sent.size()) shutdown(readers_[0].get(), SHUT_WR);
-    read += stream->ReadFrames(*scratch, round % 3 == 0 ? 2000 : SIZE_MAX, frames);
+    ReadAheadUnlessLent(stream);
+    read += stream->ReadFrames(round % 3 == 0 ? 2000 : SIZE_MAX, frames);
     ASSERT_EQ(frames.size(), std::ranges::upper_bound(ends, read) - ends.begin());
-    if (round % 7 == 0) stream->lent() ? stream->Reclaim() : Lend(stream);
-    if (stream->PollNews()) thread_.Wake();
+    if (round % 7 == 0) ChangeHands(stream);
   }
   ASSERT_EQ(frames.size(), ends.size());
   for (size_t number = 0; number < frames.size(); ++number)
@@ -109,7 +124,7 @@ class Deferred final : public DeferredBytes {
   std::thread::id maker_ = std::this_thread::get_id();
 };
 
-TEST_F(StreamThreadTest, DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner) {
+TEST_F(LoanTest, DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner) {
   const std::shared_ptr<Stream> stream = Overfull();
   Bytes sent(2 * kMiB), received, space(64 * kKiB);
   for (size_t i = 0; i < sent.size(); ++i) sent[i] = static_cast<uint8_t>(i % 251);
@@ -124,40 +139,38 @@ TEST_F(StreamThreadTest, DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner) {
     const ByteView next = rest.first(std::min(rest.size(), 1 + round * 97 % 9000));
     rest = rest.subspan(next.size());
     round % 3 == 0 || next.empty() ? stream->Send(next) : stream->Send(std::make_unique<Deferred>(next, living));
-    if (round % 7 == 0) stream->lent() ? stream->Reclaim() : Lend(stream);
-    if (stream->PollNews()) thread_.Wake();
+    if (round % 7 == 0) ChangeHands(stream);
     round % 11 == 0 ? stream->FinishDeferred() : stream->ReleaseDeferred();
-    if (!stream->lent()) stream->Write(kMiB);
+    if (!IsLent(stream)) stream->Write(kMiB);
   }
   while (receive()) continue;
-  stream->Abandon();
+  stream->FinishDeferred();
   EXPECT_EQ(living, 0);
   EXPECT_TRUE(std::ranges::equal(ByteView(received).last(sent.size()), sent));
 }
 
-TEST_F(StreamThreadTest, LetsGoOfAFullStreamThatIsAbandonedOrBroken) {
-  const std::shared_ptr<Stream> abandoned = Overfull(), broken = Overfull();
-  Lend(abandoned);
+TEST_F(LoanTest, FullStreamCanBeTakenBackAndABrokenOneRingsWithItsEnd) {
+  const std::shared_ptr<Stream> full = Overfull(), broken = Overfull();
+  Lend(full);
   Lend(broken);
-  abandoned->Abandon();
   readers_.pop_back();
-  const auto scratch = std::make_unique<Stream::Scratch>();
-  EXPECT_TRUE(Eventually([&] { return broken->Read(*scratch).empty() && broken->ended(); }));
-  broken->Abandon();
-  EXPECT_TRUE(Eventually([&] { return abandoned.use_count() == 1 && broken.use_count() == 1; }));
+  EXPECT_TRUE(loop_.Wait(Now() + 5s, Urgency::kLoad));
+  EXPECT_TRUE(broken->ended());
+  for (const auto& stream : {full, broken})
+    EXPECT_TRUE(Eventually([&] { return ChangeHands(stream), !IsLent(stream); }));
 }
 
-TEST_F(StreamThreadTest, HangsOnlyWhileItsThreadStandsStillWithAStream) {
-  std::optional<FrozenThread> frozen("streams");
-  const Instant start = Now();
-  EXPECT_FALSE(thread_.Hangs(start - 1s));
+TEST_F(LoanTest, HangsOnlyWhileTheWorkersStandStillWithAStream) {
+  std::optional<FrozenThread> frozen("pool");
+  const Instant start = Now() + 1s;
+  EXPECT_FALSE(pool_.Hangs(start - 1s));
   Lend(Overfull());
-  EXPECT_FALSE(thread_.Hangs(start));
-  EXPECT_TRUE(thread_.Hangs(start + 200ms));
+  EXPECT_FALSE(pool_.Hangs(start));
+  EXPECT_TRUE(pool_.Hangs(start + 200ms));
 
   frozen.reset();
   for (Instant now = start + 1s; now < start + 4s; now += 1s) {
-    EXPECT_TRUE(Eventually([&] { return !thread_.Hangs(now); })) << "A full socket is no hang.";
+    EXPECT_TRUE(Eventually([&] { return !pool_.Hangs(now); })) << "A full socket is no hang.";
   }
 }
 

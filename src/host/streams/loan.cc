@@ -1,0 +1,34 @@
+#include "host/streams/loan.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr size_t kMostInStep = 128 * kKiB;  // each way
+// Hundreds of connections may be lent, so one that has been silent is looked at less often.
+constexpr int kSilencePerPause = 4;
+constexpr Duration kLongestPause = 2ms;
+
+}  // namespace
+
+Loan::Loan(Pool& pool, Duration patience, Stream& stream, Watch& bell)
+    : stream_(stream), bell_(bell), job_(pool, patience, [this] { return Step(); }) {
+  stream_.NoteQuality();
+  job_.Wake();
+}
+
+Instant Loan::Step() {
+  thread_local const auto scratch = std::make_unique_for_overwrite<Stream::Scratch>();
+  const bool has_news = stream_.wants_input() && stream_.ReadAhead(*scratch, kMostInStep);
+  if (has_news) bell_.Ring();
+  const size_t backlog = stream_.backlog();
+  const bool took_all = stream_.Write(kMostInStep);
+  stream_.NoteQuality();
+
+  const Instant now = Now();
+  if (has_news || stream_.backlog() < backlog) busy_at_ = now;
+  if ((stream_.wants_input() && stream_.has_left_input()) || (took_all && stream_.backlog() > 0)) return now;
+  const Duration pause = std::min((now - busy_at_) / kSilencePerPause, kLongestPause);
+  return std::min(stream_.carrier().deadline(), Pool::TickAfter(now + pause));
+}
+
+}  // namespace hitless::host

@@ -5,9 +5,6 @@
 namespace hitless {
 
 // Bytes that are not made until they are to be sent, so that a thread other than the loop can do the copying.
-//
-// It may hold payloads, whose counts are not atomic. So it is destroyed on the thread that made it, and before that
-// gives any payload to another thread. See journal/cheap-mailbox.md.
 class DeferredBytes {
  public:
   virtual ~DeferredBytes() = default;

@@ -34,7 +34,7 @@ void Payload::TakeChecksum() const {
   XXH3_64bits_reset(&state);
   for (const Payload& piece : pieces()) XXH3_64bits_update(&state, piece.view().data(), piece.size());
   block_->checksum = static_cast<uint32_t>(XXH3_64bits_digest(&state));
-  block_->has_checksum = true;
+  static_cast<JoinedBlock*>(block_)->has_checksum = true;
 }
 
 // It tries each bit in turn. Wider damage to n bytes passes for one bit with a chance of 8n in 2^32.
@@ -81,9 +81,9 @@ Payload Payload::CopyInPieces(size_t piece_size) const {
     cut.emplace_back(bytes.subspan(at, std::min(piece_size, size() - at)));
   }
   Payload payload;
-  payload.block_ = new JoinedBlock{{1, block_->size, true, block_->has_checksum, block_->checksum},
-                                   static_cast<uint32_t>(piece_size),
-                                   std::move(cut)};
+  const bool has_checksum = !joined() || static_cast<const JoinedBlock*>(block_)->has_checksum;
+  payload.block_ = new JoinedBlock{
+      {1, block_->size, true, block_->checksum}, static_cast<uint32_t>(piece_size), std::move(cut), has_checksum};
   return payload;
 }
 

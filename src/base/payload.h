@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <memory>
 #include <utility>
@@ -12,7 +13,7 @@
 namespace hitless {
 
 // Immutable bytes, shared by counting. It is one pointer wide and, unless joined, one allocation deep, because a
-// gateway holds millions. The count is not atomic: all copies of a payload belong to one thread at a time.
+// gateway holds millions. Its copies may belong to different threads, and the last one is freed without an atomic step.
 //
 // Each piece keeps a checksum from its making, and its bytes are checked whenever they are read. One flipped bit is put
 // right. Wider damage ends the process, so that the mate's copy or the WAL's takes the place of ours. See
@@ -26,7 +27,7 @@ class Payload {
     block_->checksum = ChecksumOfBytes(bytes);
   }
   Payload(const Payload& other) : block_(other.block_) {
-    if (block_) ++block_->references;
+    if (block_) block_->references.fetch_add(1, std::memory_order_relaxed);
   }
   Payload(Payload&& other) noexcept : block_(std::exchange(other.block_, nullptr)) {}
   Payload& operator=(Payload other) noexcept {
@@ -34,7 +35,7 @@ class Payload {
     return *this;
   }
   ~Payload() {
-    if (block_ && --block_->references == 0) Free(block_);
+    if (block_ && (block_->references.load(std::memory_order_acquire) == 1 || --block_->references == 0)) Free(block_);
   }
 
   // Makes a payload in place: `fill` is handed the `size` bytes to write.
@@ -57,7 +58,7 @@ class Payload {
   // Of all its bytes, however they are cut. Only a rejoin needs that of a joined one, so it is taken when first asked
   // for.
   uint32_t checksum() const {
-    if (block_ && !block_->has_checksum) TakeChecksum();
+    if (joined() && !static_cast<const JoinedBlock*>(block_)->has_checksum) TakeChecksum();
     return block_ ? block_->checksum : 0;
   }
   bool joined() const { return block_ && block_->joined; }
@@ -90,10 +91,9 @@ class Payload {
   using Allocator = std::allocator<uint8_t>;
 
   struct Block {
-    uint32_t references;
-    uint32_t size : 30;
+    std::atomic<uint32_t> references;
+    uint32_t size : 31;
     uint32_t joined : 1;
-    uint32_t has_checksum : 1;
     uint32_t checksum;
     uint8_t* bytes() { return reinterpret_cast<uint8_t*>(this + 1); }
   };
@@ -101,10 +101,11 @@ class Payload {
   struct JoinedBlock : Block {
     uint32_t piece_size;  // if it was cut
     std::vector<Payload> pieces;
+    bool has_checksum = false;
   };
 
   std::span<uint8_t> Allocate(size_t size) {
-    block_ = new (Allocator().allocate(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size), false, true};
+    block_ = new (Allocator().allocate(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size), false};
     return {block_->bytes(), size};
   }
   static void PrefetchBlock(const Block* block, size_t size) {

@@ -7,18 +7,15 @@
 namespace hitless::mailbox {
 namespace {
 
-constexpr size_t kFetchedAtOnce = 32;
 constexpr size_t kRollCallStep = 1024;
 // An owner that resumes is only told what it may free, and the backlog of a takeover should not wait for that.
 constexpr size_t kResumingRollCallStep = 64;
 constexpr size_t kRollCallAhead = 8 * kMiB;
 constexpr Duration kRollCallRest = 1ms;
 constexpr size_t kSetAsideStep = frame::kMaxUncommitted / 8;
-constexpr size_t kLooksPerTurn = 32768;  // a worker passes over the deliveries of the others
-constexpr size_t kLooksAtOnce = kLooksPerTurn / 8;
+constexpr size_t kStretchesPerTurn = 8192;  // a worker passes over the deliveries of the others
 constexpr size_t kOutputPerTurn = kMiB;
 constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it is in the cache
-constexpr size_t kLikelyAtOnce = 128;
 // Confirmations only free memory, so they wait this long for something else to wake the application.
 constexpr Duration kConfirmationDelay = 2ms;
 
@@ -218,38 +215,38 @@ bool Attachment::Deliver(DeliveryNumber limit) {
     passed_ = offers_.front().through;
   }
   deliverable_ = std::min(passed_, limit);
+  if (!CanDeliver()) return false;
+  std::unique_ptr<DeliveryFrames> frames;
+  const int64_t least_credit = std::max<int64_t>(credit_ - kOutputPerTurn, 0);
   size_t looks = 0;
-  const auto goes_on = [&] { return CanDeliver() && looks < kLooksPerTurn; };
-  for (size_t sent = 0; goes_on() && sent < kOutputPerTurn;) {
-    auto frames = std::make_unique<DeliveryFrames>(std::min<size_t>(deliverable_ - delivered_, kLikelyAtOnce));
-    while (goes_on() && frames->size() < kOutputAtOnce) looks += AddSome(*frames);
-    sent += frames->size();
-    if (frames->size() > 0) line_.outbox.SendDeferred(line_.id, std::move(frames));
-  }
+  const auto is_ours = [&](const Delivery& delivery) {
+    return !share_.is_workers() || mailbox_.position().Gives(share_, delivery);
+  };
+  const auto give = [&](const Stretch& stretch, Marks marks) {
+    if (const Marks ours = mailbox_.MarksOf(share_, stretch, marks); ours != 0) {
+      if (!frames) frames = std::make_unique<DeliveryFrames>();
+      if (!Give(stretch, ours, *frames)) return false;
+      if (frames->size() >= kOutputAtOnce) line_.outbox.SendDeferred(line_.id, std::exchange(frames, nullptr));
+    }
+    delivered_ = std::min(stretch.last(), deliverable_);
+    return credit_ > least_credit && ++looks < kStretchesPerTurn;
+  };
+  if (mailbox_.deliveries().EachStretch(delivered_, deliverable_, is_ours, give)) delivered_ = deliverable_;
+  if (frames) line_.outbox.SendDeferred(line_.id, std::move(frames));
   return CanDeliver();
 }
 
-size_t Attachment::AddSome(DeliveryFrames& frames) {
-  std::array<std::pair<DeliveryNumber, const Delivery*>, kFetchedAtOnce> ours;
-  size_t count = 0;
-  size_t looks = 0;
-  const auto fetch = [&](DeliveryNumber number, const Delivery& delivery) {
-    if (!share_.is_workers() || mailbox_.position().Gives(share_, delivery)) {
-      delivery.Prefetch();
-      ours[count++] = {number, &delivery};
-    }
-    return ++looks < kLooksAtOnce && count < ours.size();
-  };
-  const DeliveryNumber reached = mailbox_.Walk(delivered_, deliverable_, fetch);
-  for (const auto& [number, delivery] : std::span(ours).first(count)) {
-    const size_t before = frames.size();
-    if (credit_ <= 0 || before >= kOutputAtOnce) return looks;
-    frames.Add(last_given_ = delivered_ = number, *delivery);
-    credit_ -= static_cast<int64_t>(frames.size() - before);
-    ++counters_.deliveries;
-  }
-  delivered_ = reached;
-  return looks;
+bool Attachment::Give(const Stretch& stretch, Marks marks, DeliveryFrames& frames) {
+  Marks left = marks;
+  int64_t size = 0;
+  for (; left != 0 && size < credit_; left &= left - 1)
+    size += stretch.run->FrameSizeAt(stretch.place + std::countr_zero(left));
+  const Marks given = marks & ~left;
+  frames.Add(stretch.Only(given), size);
+  credit_ -= size;
+  counters_.deliveries += std::popcount(given);
+  last_given_ = delivered_ = stretch.first + (std::bit_width(given) - 1);
+  return left == 0;
 }
 
 }  // namespace hitless::mailbox

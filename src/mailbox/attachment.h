@@ -69,7 +69,7 @@ class Attachment {
   Instant Report(Instant now, ByteBuffer& out);
   void PassOthersBacklog();
   bool OfferMore();
-  size_t AddSome(DeliveryFrames& frames);  // Returns how many deliveries it has looked at.
+  bool Give(const Stretch& stretch, Marks marks, DeliveryFrames& frames);  // Returns whether the credit did for all.
   bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 
   Service service_;

@@ -86,6 +86,7 @@ using Notice = std::variant<Up, SendFailed, Down, Answered, PathChanged>;
 // for those would take three times as long. Nothing else needs the checksum, so it is taken when first asked for.
 class Delivery {
  public:
+  Delivery() = default;
   explicit Delivery(Received received)
       : content_(std::move(received)), size_(this->received()->message.payload.size()) {
     Pack(std::get<Received>(content_).message.payload);
@@ -95,12 +96,17 @@ class Delivery {
       size_ = failed->send.message.payload.size();
       Pack(failed->send.message.payload);
     }
-    content_ = std::make_unique<const Notice>(std::move(notice));
+    content_ = std::make_shared<const Notice>(std::move(notice));
   }
 
+  size_t size() const { return size_; }                  // of its payload, if it has one
   size_t charge() const { return sctp::Charge(size_); }  // what it takes of receive memory
-  void Prefetch() const {
+  const Received* received() const { return std::get_if<Received>(&content_); }
+  void PrefetchCount() const {
     if (received()) received()->message.payload.PrefetchCount();
+  }
+  void PrefetchBytes() const {
+    if (received()) received()->message.payload.PrefetchBytes();
   }
   void Visit(auto&& visitor) const { received() ? visitor(*received()) : std::visit(visitor, notice()); }
   uint32_t checksum() const {
@@ -137,11 +143,10 @@ class Delivery {
     if (payload.size() > kPieceSize && !payload.joined()) payload = payload.Cut(kPieceSize);
   }
 
-  const Received* received() const { return std::get_if<Received>(&content_); }
-  const Notice& notice() const { return *std::get<std::unique_ptr<const Notice>>(content_); }
+  const Notice& notice() const { return *std::get<std::shared_ptr<const Notice>>(content_); }
 
-  [[no_unique_address]] std::variant<Received, std::unique_ptr<const Notice>> content_;  // the rest is in its padding
-  uint32_t size_ : 23;
+  [[no_unique_address]] std::variant<Received, std::shared_ptr<const Notice>> content_;  // the rest is in its padding
+  uint32_t size_ : 23 = 0;
   mutable uint32_t has_checksum_ : 1 = false;
   mutable uint32_t checksum_ = 0;
 };

@@ -1,36 +1,31 @@
 #include "mailbox/delivery_frames.h"
 
+#include "mailbox/protocol.h"
+
 namespace hitless::mailbox {
 
-DeliveryFrames::~DeliveryFrames() {
-  for (const auto& each : messages_) each.content.message.payload.PrefetchCount();
-}
-
-// A joined payload takes its checksum when first asked, and so may change while another thread reads it.
-void DeliveryFrames::Add(DeliveryNumber number, const Delivery& delivery) {
-  delivery.Visit([&]<typename Content>(const Content& content) {
-    if constexpr (std::is_same_v<Content, Received>) {
-      if (rest_.empty() && !content.message.payload.joined()) {
-        messages_.push_back({number, content});
-        size_of_messages_ += kRecordLengthSize + EncodedSize(frame::Delivered<Received>::kType, messages_.back());
-        return;
-      }
-    }
-    AppendRecord(rest_, frame::Delivered<const Content&>{number, content});
-  });
-}
-
+// Another core has written all of this. So it asks for each delivery, and then for its payload, ahead of their turn.
 [[gnu::flatten]] void DeliveryFrames::WriteTo(uint8_t* to) const {
   constexpr size_t kAhead = 8;
-  constexpr uint8_t kType = frame::Delivered<Received>::kType;
-  size_t fetched = 0;
-  for (size_t index = 0; index < messages_.size(); ++index) {
-    for (; fetched < std::min(index + kAhead, messages_.size()); ++fetched)
-      messages_[fetched].content.message.payload.PrefetchBytes();
-    const auto length = static_cast<uint32_t>(EncodedSize(kType, messages_[index]));
-    EncodeAt(std::exchange(to, to + kRecordLengthSize + length), length, kType, messages_[index]);
+  for (const Stretch& stretch : stretches_) PrefetchLine(stretch.run.get());
+  absl::InlinedVector<std::pair<DeliveryNumber, const Delivery*>, 256> all;
+  for (const Stretch& stretch : stretches_) {
+    stretch.Each([&](DeliveryNumber number, const Delivery& delivery) {
+      PrefetchLine(&delivery);
+      all.emplace_back(number, &delivery);
+    });
   }
-  std::ranges::copy(rest_, to);
+  const uint8_t* const end = to + size_;
+  for (size_t index = 0, fetched = 0; index < all.size(); ++index) {
+    for (; fetched < std::min(index + kAhead, all.size()); ++fetched) all[fetched].second->PrefetchBytes();
+    all[index].second->Visit([&]<typename Content>(const Content& content) {
+      const frame::Delivered<const Content&> frame{all[index].first, content};
+      const auto length = static_cast<uint32_t>(EncodedSize(frame.kType, frame));
+      HITLESS_ASSERT(to + kRecordLengthSize + length <= end);
+      EncodeAt(std::exchange(to, to + kRecordLengthSize + length), length, frame.kType, frame);
+    });
+  }
+  HITLESS_ASSERT(to == end);
 }
 
 }  // namespace hitless::mailbox

@@ -1,24 +1,25 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/deferred_bytes.h"
-#include "mailbox/protocol.h"
+#include "mailbox/run.h"
 
 namespace hitless::mailbox {
 
-// The frames of some deliveries. Ordinary messages are only referred to, until their bytes are written.
+// The frames of some deliveries. It only refers to their runs, until the bytes are written.
 class DeliveryFrames final : public DeferredBytes {
  public:
-  explicit DeliveryFrames(size_t likely_count) { messages_.reserve(likely_count); }
-  ~DeliveryFrames() override;
-
-  void Add(DeliveryNumber number, const Delivery& delivery);
-  size_t size() const override { return size_of_messages_ + rest_.size(); }
+  void Add(Stretch&& stretch, size_t frames_size) {
+    stretches_.push_back(std::move(stretch));
+    size_ += frames_size;
+  }
+  size_t size() const override { return size_; }
   void WriteTo(uint8_t* to) const override;
 
  private:
-  std::vector<frame::Delivered<Received>> messages_;
-  size_t size_of_messages_ = 0;
-  ByteBuffer rest_;  // encoded already, from the first delivery on that is anything else
+  absl::InlinedVector<Stretch, 16> stretches_;
+  size_t size_ = 0;
 };
 
 }  // namespace hitless::mailbox

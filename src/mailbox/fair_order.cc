@@ -52,10 +52,10 @@ Instant FairOrder::Step(Instant now, const Service& service, const std::string& 
   if (!service.recorder.AreAllCopiesWholeThrough(log_index_)) return due_at_;
 
   Overtaken step{application, {next_ends_at_.value - std::min<uint64_t>(kSweptAtOnce, next_ends_at_ - front)}};
-  mailbox.Walk(step.after, next_ends_at_, [&](DeliveryNumber number, const Delivery& delivery) {
+  for (const auto [number, delivery] : mailbox.deliveries().From(step.after.next(), next_ends_at_)) {
     if (!IsFlood(delivery, mailbox, service.associations)) step.by.push_back(number);
-    return step.by.size() < kMostCarried;
-  });
+    if (step.by.size() == kMostCarried) break;
+  }
   if (step.by.size() == kMostCarried) will_sort_ = {};
   next_ends_at_ = step.after + step.by.size();
   if (!step.by.empty() && step.by.back() != next_ends_at_) {

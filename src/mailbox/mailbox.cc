@@ -16,20 +16,16 @@ AssociationId WindowOf(const auto&) { return {}; }
 
 }  // namespace
 
-void Mailbox::AppendCharged(Received&& message) {
+const Delivery& Mailbox::PushBack(Delivery&& delivery) {
   position_.last = position_.last.next();
-  ChecksumIfBehindBacklog(deliveries_.emplace_back(std::move(message)));
+  return deliveries_.PushBack(position_.last, std::move(delivery), position_.seats.size());
 }
 
-void Mailbox::Append(Received&& message) {
-  position_.last = position_.last.next();
-  Enter(deliveries_.emplace_back(std::move(message)));
-}
+void Mailbox::AppendCharged(Received&& message) { ChecksumIfBehindBacklog(PushBack(Delivery(std::move(message)))); }
 
-void Mailbox::Append(Notice notice) {
-  position_.last = position_.last.next();
-  Enter(deliveries_.emplace_back(std::move(notice)));
-}
+void Mailbox::Append(Received&& message) { Enter(PushBack(Delivery(std::move(message)))); }
+
+void Mailbox::Append(Notice notice) { Enter(PushBack(Delivery(std::move(notice)))); }
 
 void Mailbox::Claim(InstanceId owner) {
   if (owner != position_.owner) Retire({{Seat{.instance = position_.owner, .last_request = position_.last_request}}});
@@ -95,22 +91,22 @@ bool Mailbox::Reorder(const Overtaken& fact) {
     if (const auto number = bookmark.lock()) fact.MoveBack(*number);
   }
   fact.MoveBack(position_.doubt.through);
-  const auto behind = [&](DeliveryNumber number) {
-    return deliveries_.begin() + static_cast<ptrdiff_t>(std::max(number, before_first()) - before_first());
-  };
-  std::vector<Delivery> moved;  // the last first
-  auto gap_end = behind(by.back());
-  for (auto number = by.rbegin(); number != by.rend() && *number > before_first(); ++number) {
-    const auto place = behind(*number) - 1;
-    moved.push_back(std::move(*place));
-    gap_end = std::move_backward(behind(number + 1 == by.rend() ? fact.after : number[1]), place, gap_end);
-  }
-  if (fact.after >= before_first()) {
-    std::move(moved.rbegin(), moved.rend(), behind(fact.after));
-  } else {
-    for (const Delivery& delivery : moved) Leave(delivery);
-    deliveries_.erase(deliveries_.begin(), gap_end);
-  }
+  const DeliveryNumber first = std::max(fact.after, before_first_).next();
+  const std::span<const DeliveryNumber> here(std::ranges::lower_bound(by, first), by.end());
+  if (here.empty()) return true;
+  deliveries_.Rearrange(first, here.back(), [&](std::vector<Delivery>& all) {
+    std::vector<Delivery> carried;
+    for (const DeliveryNumber number : here) carried.push_back(std::move(all[number - first]));
+    const auto at = [&](DeliveryNumber number) { return all.begin() + static_cast<ptrdiff_t>(number - first); };
+    auto gap_end = all.end();
+    for (size_t index = here.size(); index-- > 0;)
+      gap_end = std::move_backward(at(index == 0 ? first : here[index - 1].next()), at(here[index]), gap_end);
+    std::ranges::move(carried, all.begin());
+  });
+  if (fact.after >= before_first_) return true;
+  before_first_ = before_first_ + here.size();
+  for (const Stretch& stretch : deliveries_.Cut(first, before_first_))
+    stretch.Each([&](DeliveryNumber, const Delivery& delivery) { Leave(delivery); });
   return true;
 }
 
@@ -158,32 +154,36 @@ bool Mailbox::Fits(const Committed& commit) const {
 }
 
 // A follower may lack some of the deliveries. It is then restated those that stay.
+std::vector<Stretch> Mailbox::ConsumedBy(DeliveryNumber through, const Selection& selection) const {
+  std::vector<Stretch> consumed = deliveries_.Pick(selection.released);
+  if (through <= before_first_) return consumed;
+  auto stays = std::ranges::upper_bound(selection.set_aside, before_first_);
+  const auto all = [](const Delivery&) { return true; };
+  deliveries_.EachStretch(before_first_, through, all, [&](const Stretch& stretch, Marks marks) {
+    for (; stays != selection.set_aside.end() && *stays <= stretch.last(); ++stays)
+      marks &= ~(Marks{1} << (*stays - stretch.first));
+    if (marks != 0) consumed.push_back(stretch.Only(marks));
+    return true;
+  });
+  return consumed;
+}
+
 void Mailbox::Commit(const Committed& commit, Removed& removed) {
   const auto& [application, through, checkpoint, selection, unreplicated_before] = commit;
-  const size_t passed = std::max(through, before_first()) - before_first();
-  auto stays = std::ranges::upper_bound(selection.set_aside, before_first());
-  std::vector<Delivery>& consumed = removed.deliveries;
-  consumed.reserve(selection.released.size() + passed - (selection.set_aside.end() - stays));
-  for (const DeliveryNumber number : selection.released) {
-    if (auto released = aside_.Take(number)) consumed.push_back(*std::move(released));
-  }
-  const auto end = deliveries_.begin() + static_cast<ptrdiff_t>(passed);
-  DeliveryNumber number = before_first();
-  for (auto delivery = deliveries_.begin(); delivery != end; ++delivery) {
-    number = number.next();
-    if (stays != selection.set_aside.end() && *stays == number) {
-      aside_.Add(*stays++, std::move(*delivery));
-    } else {
-      consumed.push_back(std::move(*delivery));
-    }
-  }
-  deliveries_.erase(deliveries_.begin(), end);
-  for (const Delivery& delivery : consumed) Expect(delivery);  // In a loop of their own, the searches overlap.
+  removed.deliveries = ConsumedBy(through, selection);
+  aside_ += std::max(through, before_first_) - before_first_;
+  for (const Stretch& stretch : removed.deliveries) aside_ -= stretch.size();
+  before_first_ = std::max(before_first_, through);
   position_.aside += selection.set_aside.size() - selection.released.size();
   position_.committed = std::max(position_.committed, through);
+  deliveries_.Remove(removed.deliveries);
+  deliveries_.OnCursorMoved(position_.committed);
   if (checkpoint) removed.checkpoint = std::exchange(position_.checkpoint, *checkpoint);
   removed.checkpoints = checkpoints_.Replace(selection.checkpoints);
-  for (const Delivery& delivery : consumed) Leave(delivery);
+  for (const Stretch& stretch : removed.deliveries)  // In a loop of their own, the searches overlap.
+    stretch.Each([&](DeliveryNumber, const Delivery& each) { associations_->ExpectRefund(each.association()); });
+  for (const Stretch& stretch : removed.deliveries)
+    stretch.Each([&](DeliveryNumber, const Delivery& each) { Leave(each); });
 }
 
 void Mailbox::RestoreCheckpoints(const Removed& removed) {
@@ -204,14 +204,17 @@ Bytes Mailbox::CheckpointOf(AssociationId id) const {
 
 bool Mailbox::Restate(DeliveryNumber number, Delivery delivery) {
   if (number <= position_.committed) {
-    if (aside_.size() < position_.aside && !aside_.contains(number)) {
+    if (aside_ < position_.aside && !Find(number)) {
       Enter(delivery);
-      aside_.Add(number, std::move(delivery));
+      deliveries_.AddOld(number, std::move(delivery));
+      ++aside_;
     }
     return true;
   }
-  if (number < before_first() || number > position_.last) return false;
-  if (number == before_first()) Enter(deliveries_.emplace_front(std::move(delivery)));
+  if (number < before_first_ || number > position_.last) return false;
+  if (number > before_first_) return true;
+  Enter(deliveries_.PushFront(number, std::move(delivery)));
+  --before_first_.value;
   return true;
 }
 
@@ -221,16 +224,15 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   const bool is_there = earlier.before_first() < first && first <= last && last <= earlier.position_.last;
   if (!is_there || last != before_first() || first <= position_.committed) return false;
   const size_t count = last - first + 1;
-  const auto begin = earlier.deliveries_.begin() + static_cast<ptrdiff_t>(first - earlier.before_first() - 1);
-  const auto end = begin + static_cast<ptrdiff_t>(count);
-  auto ahead = end - std::min(kWalkAhead, end - begin);
-  for (auto delivery = end; delivery != begin;) {
-    if (ahead != begin) PrefetchLine(&*--ahead);
-    earlier.GiveAway(*--delivery);
-    Enter(*delivery);
-    deliveries_.push_front(std::move(*delivery));
+  for (std::vector<Stretch> moved = earlier.deliveries_.Cut(first, last); !moved.empty(); moved.pop_back()) {
+    moved.back().Each([&](DeliveryNumber, const Delivery& delivery) {
+      earlier.GiveAway(delivery);
+      Enter(delivery);
+    });
+    deliveries_.PushFront(std::move(moved.back()));
   }
-  earlier.deliveries_.erase(begin, end);
+  before_first_.value -= count;
+  earlier.deliveries_.CloseUp(first, last);
   earlier.position_.last.value -= count;
   earlier.position_.offered = std::min(earlier.position_.offered, earlier.position_.last);
   earlier.position_.maybe_seen = std::min(earlier.position_.maybe_seen, earlier.position_.last);
@@ -238,10 +240,11 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
 }
 
 bool Mailbox::MoveAsideFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last) {
-  if (first > last || last > position_.committed || !earlier.aside_.contains(last)) return false;
-  for (auto number = earlier.aside_.FirstFrom(first); number && *number <= last;
-       number = earlier.aside_.FirstFrom(*number), --earlier.position_.aside) {
-    Delivery delivery = earlier.aside_.Take(*number).value();
+  if (first > last || last > position_.committed || !earlier.aside().contains(last)) return false;
+  for (auto number = earlier.aside().FirstFrom(first); number && *number <= last;
+       number = earlier.aside().FirstFrom(*number), --earlier.position_.aside, --earlier.aside_) {
+    Delivery delivery = *earlier.Find(*number);
+    earlier.deliveries_.Remove(earlier.deliveries_.Pick({&*number, 1}));
     earlier.GiveAway(delivery);
     HITLESS_ASSERT(Restate(*number, std::move(delivery)));
   }
@@ -258,19 +261,24 @@ void Mailbox::GiveAway(const Delivery& delivery) {
                             [&](const auto&) { Leave(delivery); }});
 }
 
-std::deque<Delivery>::const_iterator Mailbox::after(DeliveryNumber number) const {
-  HITLESS_ASSERT(before_first() <= number && number <= position_.last);
-  return deliveries_.begin() + static_cast<ptrdiff_t>(number - before_first());
-}
-
 const Delivery& Mailbox::at(DeliveryNumber number) const {
   HITLESS_ASSERT(before_first() < number && number <= position_.last);
-  return deliveries_[number - before_first() - 1];
+  return *Find(number);
 }
 
-const Delivery* Mailbox::Find(DeliveryNumber number) const {
-  if (before_first() < number) return number <= position_.last ? &at(number) : nullptr;
-  return aside_.Find(number);
+Marks Mailbox::MarksOf(Share share, const Stretch& stretch, Marks marks) const {
+  if (!share.is_workers() || marks == 0) return marks;
+  Marks ours = stretch.run->MessagesOf(share, stretch.place, stretch.count);
+  EachMark(stretch.notices() & marks,
+           [&](size_t index) { ours |= Marks{position_.Gives(share, stretch[index])} << index; });
+  return ours & marks;
+}
+
+bool Mailbox::HasAll(Share share, std::span<const DeliveryNumber> numbers) const {
+  size_t found = 0;
+  for (const Stretch& stretch : deliveries_.Pick(numbers))
+    found += std::popcount(MarksOf(share, stretch, stretch.marks));
+  return found == numbers.size();
 }
 
 const Down* Mailbox::NextClosingAfter(AssociationId id) const {
@@ -289,10 +297,10 @@ void Mailbox::ChecksumIfBehindBacklog(const Delivery& delivery) const {
 }
 
 void Mailbox::ChargeAll() const {
-  Walk({}, position_.last, [&](DeliveryNumber, const Delivery& delivery) {
-    delivery.Visit([&](const auto& content) { associations_->ChargeUnread(WindowOf(content), delivery.charge()); });
-    return true;
-  });
+  for (const Deliveries::Entry each : deliveries_.From({})) {
+    const size_t charge = each.delivery.charge();
+    each.delivery.Visit([&](const auto& content) { associations_->ChargeUnread(WindowOf(content), charge); });
+  }
 }
 
 void Mailbox::Enter(const Delivery& delivery) {
@@ -306,11 +314,6 @@ void Mailbox::Enter(const Delivery& delivery) {
                },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
-}
-
-void Mailbox::Expect(const Delivery& delivery) const {
-  const auto expect = [&](const Received& received) { associations_->ExpectRefund(received.association); };
-  delivery.Visit(Overloaded{expect, [](const auto&) {}});
 }
 
 void Mailbox::Leave(const Delivery& delivery) {

@@ -3,10 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <deque>
-
 #include "mailbox/checkpoints.h"
-#include "mailbox/deliveries_aside.h"
+#include "mailbox/deliveries.h"
 #include "mailbox/facts.h"
 
 namespace hitless::sctp {
@@ -23,12 +21,9 @@ namespace hitless::mailbox {
 // On a follower that is catching up, the oldest deliveries may not have arrived yet.
 class Mailbox {
  public:
-  // A long queue lies in small pieces all over memory. A walk over millions asks the cache for them this far ahead.
-  static constexpr ptrdiff_t kWalkAhead = 64;
-
   // What a commit has consumed and replaced.
   struct Removed {
-    std::vector<Delivery> deliveries;
+    std::vector<Stretch> deliveries;
     std::optional<Bytes> checkpoint;
     ByteBuffer checkpoints;  // for Checkpoints::Undo
   };
@@ -49,7 +44,8 @@ class Mailbox {
   [[nodiscard]] bool BeginConnect(AssociationId id, uint32_t seat);
   WorkerId EndConnect(AssociationId id);  // returns who asked, if a worker did
   bool Fits(const Committed& commit) const;
-  void Commit(const Committed& commit, Removed& removed);  // one that fits
+  std::vector<Stretch> ConsumedBy(DeliveryNumber through, const Selection& selection) const;  // if they fit
+  void Commit(const Committed& commit, Removed& removed);                                     // likewise
   void RestoreCheckpoints(const Removed& removed);
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
   // Whether the numbers of a commit are in order, and on the right sides of the cursor.
@@ -62,15 +58,16 @@ class Mailbox {
   void ChargeAll() const;  // after sctp::Store::ClearUnread
 
   const Position& position() const { return position_; }
-  size_t size() const { return deliveries_.size(); }
-  DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
-  const std::deque<Delivery>& deliveries() const { return deliveries_; }
-  std::deque<Delivery>::const_iterator after(DeliveryNumber number) const;
+  size_t size() const { return position_.last - before_first_; }  // beyond the cursor
+  DeliveryNumber before_first() const { return before_first_; }
+  const Deliveries& deliveries() const { return deliveries_; }  // aside or not
   const Delivery& at(DeliveryNumber number) const;
-  const Delivery* Find(DeliveryNumber number) const;  // aside too
-  // Visits those after `after` and up to `through`, aside or not, while `visit` returns true. Returns how far it got.
-  DeliveryNumber Walk(DeliveryNumber after, DeliveryNumber through, auto&& visit) const;
-  const DeliveriesAside& aside() const { return aside_; }
+  const Delivery* Find(DeliveryNumber number) const { return deliveries_.Find(number); }
+  DeliveriesAside aside() const { return {deliveries_, position_.committed, aside_}; }
+  // Which of those deliveries go to that share.
+  Marks MarksOf(Share share, const Stretch& stretch, Marks marks) const;
+  // Whether all of these ascending numbers are here, and go to it.
+  bool HasAll(Share share, std::span<const DeliveryNumber> numbers) const;
   const Checkpoints& checkpoints() const { return checkpoints_; }
   Bytes CheckpointOf(AssociationId id) const;
   // For a snapshot, which walks it downwards. It moves back with its delivery when that is overtaken.
@@ -92,25 +89,25 @@ class Mailbox {
   const std::vector<sctp::AssociationInfo>& moved_downs() const { return moved_downs_; }
 
   friend bool operator==(const Mailbox& a, const Mailbox& b) {
-    return a.position_ == b.position_ && a.deliveries_ == b.deliveries_ && a.aside_ == b.aside_ &&
-           a.checkpoints_ == b.checkpoints_;
+    return a.position_ == b.position_ && a.deliveries_ == b.deliveries_ && a.checkpoints_ == b.checkpoints_;
   }
 
   // Some of the oldest are still to be restated.
-  bool lacks_deliveries() const { return before_first() > position_.committed || aside_.size() < position_.aside; }
+  bool lacks_deliveries() const { return before_first() > position_.committed || aside_ < position_.aside; }
 
  private:
   void Retire(std::span<const Seat> seats);
   void ChecksumIfBehindBacklog(const Delivery& delivery) const;
   void Enter(const Delivery& delivery);
-  void Expect(const Delivery& delivery) const;
+  const Delivery& PushBack(Delivery&& delivery);
   void Leave(const Delivery& delivery);
   void GiveAway(const Delivery& delivery);
 
   sctp::Store* associations_;
   Position position_;
-  std::deque<Delivery> deliveries_;  // the last is number position_.last
-  DeliveriesAside aside_;
+  Deliveries deliveries_;
+  DeliveryNumber before_first_ = position_.last;  // The cursor, unless some are still to be restated.
+  size_t aside_ = 0;                              // how many of those are here
   Checkpoints checkpoints_;
   absl::btree_set<AssociationId> opening_;
   absl::btree_map<AssociationId, const Down*> closing_;
@@ -119,17 +116,5 @@ class Mailbox {
   size_t failed_send_bytes_ = 0;
   absl::btree_multiset<std::pair<AssociationId, RequestNumber>> failed_sends_;
 };
-
-DeliveryNumber Mailbox::Walk(DeliveryNumber after, DeliveryNumber through, auto&& visit) const {
-  for (const auto [number, delivery] : aside_.From(after.next())) {
-    if (number > through) return through;
-    if (!visit(number, delivery)) return number;
-  }
-  DeliveryNumber number = std::max(after, before_first());
-  for (auto delivery = this->after(number); number < through; ++delivery) {
-    if (!visit(number = number.next(), *delivery)) return number;
-  }
-  return through;
-}
 
 }  // namespace hitless::mailbox

@@ -220,9 +220,8 @@ Requests::Outcome Requests::CheckSelection(const frame::Commit& commit) const {
   if (Outcome refusal = CheckConsumed(commit.through)) return refusal;
   if (!commit.selection) return {};
   const Selection& selection = *commit.selection;
-  const auto is_aside = [&](DeliveryNumber number) { return mailbox_.aside().contains(number); };
   if (selection.released.size() <= frame::kMaxUncommitted && selection.checkpoints.size() <= frame::kMaxSendsInCommit &&
-      mailbox_.Fits(commit.through, selection) && std::ranges::all_of(selection.released, is_aside)) {
+      mailbox_.Fits(commit.through, selection) && mailbox_.HasAll(share_, selection.released)) {
     return {};
   }
   return Refusal{Fault::kMalformed, "a commit's selection is too large, or names deliveries that are not there"};
@@ -231,10 +230,6 @@ Requests::Outcome Requests::CheckSelection(const frame::Commit& commit) const {
 Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
   if (!commit.selection) return NotInShare();
   const auto& [set_aside, consumed, checkpoints] = *commit.selection;
-  const auto is_ours = [&](DeliveryNumber number) {
-    const Delivery* const delivery = mailbox_.Find(number);
-    return delivery && number <= mailbox_.position().offered && mailbox_.position().Gives(share_, *delivery);
-  };
   const auto fits = [&](const AssociationCheckpoint& each) {
     mailbox_.checkpoints().Expect(each.association);
     PrefetchLine(each.bytes.data());
@@ -242,7 +237,8 @@ Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
   };
   const bool ascends = std::ranges::adjacent_find(consumed, std::greater_equal()) == consumed.end();
   const bool is_small = consumed.size() <= frame::kMaxUncommitted && checkpoints.size() <= frame::kMaxSendsInCommit;
-  if (ascends && is_small && std::ranges::all_of(consumed, is_ours) && std::ranges::all_of(checkpoints, fits))
+  const bool are_offered = consumed.empty() || consumed.back() <= mailbox_.position().offered;
+  if (ascends && is_small && are_offered && mailbox_.HasAll(share_, consumed) && std::ranges::all_of(checkpoints, fits))
     return {};
   return NotInShare();
 }
@@ -290,15 +286,8 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
                           if (keeps_checkpoints) selection.checkpoints.push_back({down.info.id, {}});
                         },
                         [](const auto&) {}};
-  for (const DeliveryNumber number : selection.released) mailbox_.aside().Find(number)->Visit(note);
-  auto stays = selection.set_aside.begin();
-  for (DeliveryNumber number = mailbox_.position().committed.next(); number <= through; number = number.next()) {
-    if (stays != selection.set_aside.end() && *stays == number) {
-      ++stays;
-    } else {
-      mailbox_.at(number).Visit(note);
-    }
-  }
+  for (const Stretch& stretch : mailbox_.ConsumedBy(through, selection))
+    stretch.Each([&](DeliveryNumber, const Delivery& delivery) { delivery.Visit(note); });
   RecordCommit(through, checkpoint, std::move(selection));
   for (const AssociationId id : reopened_) service_.engine.OnWindowOpened(id);
 }

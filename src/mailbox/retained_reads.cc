@@ -33,7 +33,7 @@ void RetainedReads::Walk(DeliveryNumber& after, auto&& visit) const {
   if (!mailbox) return;
   size_t looks = 0;
   for (auto each = mailbox->aside().From(after.next()); !each.at_end() && looks < kBlocksOnPage; ++each, ++looks) {
-    const DeliveriesAside::Entry entry = *each;
+    const Deliveries::Entry entry = *each;
     bool goes_on = true;
     entry.delivery.Visit(
         Overloaded{[&](const SendFailed& failed) { goes_on = visit(entry.number, failed.send); }, [](const auto&) {}});
@@ -143,7 +143,7 @@ std::optional<uint64_t> RetainedReads::RemoveSaved(Instant now, bool has_mate) {
   Leaving& oldest = leaving_.front();
   const bool cannot_wait = bytes() > room_ / 8 * 7 && now >= oldest.saved_at + kMateSavesWithin;
   if (oldest.disks != Disks::kBoth && has_mate && !cannot_wait) return std::nullopt;
-  const DeliveriesAside& blocks = service_.store.Find(mailbox_)->aside();
+  const DeliveriesAside blocks = service_.store.Find(mailbox_)->aside();
   std::erase_if(oldest.numbers, [&](DeliveryNumber number) { return !blocks.contains(number); });
   Stored counted = stored();
   ++counted.moved;

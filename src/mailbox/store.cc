@@ -13,14 +13,6 @@ bool IsSane(const Position& position) {
          position.seats.size() <= kMaxWorkers && position.former_seats.size() <= kMaxFormerSeats;
 }
 
-// Their payloads have left the cache by now.
-void Free(std::vector<Delivery>& deliveries) {
-  constexpr size_t kLookAhead = 16;
-  for (; !deliveries.empty(); deliveries.pop_back()) {
-    if (deliveries.size() > kLookAhead) deliveries.end()[-1 - ptrdiff_t{kLookAhead}].Prefetch();
-  }
-}
-
 }  // namespace
 
 bool Store::Apply(const Fact& fact) {
@@ -56,7 +48,7 @@ bool Store::Change(const Requested& fact) {
 
 bool Store::Change(const Committed& fact) {
   if (!Find(fact.application) || !Open(fact.application).Fits(fact)) return false;
-  for (; consumed_.size() > fact.unreplicated_before; consumed_.pop_front()) Free(consumed_.front().deliveries);
+  while (consumed_.size() > fact.unreplicated_before) consumed_.pop_front();
   Mailbox& mailbox = Open(fact.application);
   mailbox.Commit(fact, consumed_.emplace_back(Consumed{{}, &mailbox}));
   return true;
@@ -69,8 +61,7 @@ void Store::StampCommits(uint64_t index) {
 }
 
 void Store::SettleCommits(uint64_t index) {
-  for (; !consumed_.empty() && consumed_.front().index <= index; consumed_.pop_front())
-    Free(consumed_.front().deliveries);
+  while (!consumed_.empty() && consumed_.front().index <= index) consumed_.pop_front();
   for (auto commit = consumed_.rbegin(); commit != consumed_.rend(); ++commit) {
     has_undone_commits_ = true;
     commit->mailbox->RestoreCheckpoints(*commit);

@@ -15,14 +15,11 @@ OldestMessage::Finding OldestMessage::Find(const Mailbox& mailbox, Choice counts
                               [](const auto&) {}});
     return outcome != Outcome::kNone;
   };
-  for (const auto [number, delivery] : mailbox.aside().From(from_)) {
+  for (const auto [number, delivery] : mailbox.deliveries().From(from_, through)) {
     from_ = number;
-    if (from_ > through) return {Outcome::kNone, through};
     if (stops_at(delivery)) return {outcome, from_};
   }
-  for (from_ = std::max(from_, mailbox.before_first().next()); from_ <= through; from_ = from_.next()) {
-    if (stops_at(mailbox.at(from_))) return {outcome, from_};
-  }
+  from_ = std::max(from_, through.next());
   return {Outcome::kNone, through};
 }
 

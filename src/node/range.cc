@@ -38,14 +38,10 @@ class Summariser {
 };
 
 void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& summariser) {
-  const std::deque<mailbox::Delivery>& deliveries = mailbox.deliveries();
-  const uint64_t last = mailbox.position().last.value;
-  uint64_t number = std::clamp(from, last - deliveries.size() + 1, last + 1);
-  auto delivery = deliveries.end() - static_cast<ptrdiff_t>(last + 1 - number);
-  auto ahead = delivery + std::min(mailbox::Mailbox::kWalkAhead, deliveries.end() - delivery);
-  for (; number <= last && summariser.Wants(number); ++number, ++delivery) {
-    if (ahead != deliveries.end()) PrefetchLine(&*ahead++);
-    summariser.Add(number, delivery->charge(), delivery->checksum());
+  for (const auto [number, delivery] :
+       mailbox.deliveries().From(std::max(mailbox::DeliveryNumber{from}, mailbox.before_first().next()))) {
+    if (!summariser.Wants(number.value)) break;
+    summariser.Add(number.value, delivery.charge(), delivery.checksum());
   }
 }
 

@@ -67,7 +67,8 @@ Extract::Extract(Copy copy, const std::string& application)
   }
 
   for (const mailbox::Store::Consumed* commit : last_commits_) {
-    for (const mailbox::Delivery& delivery : commit->deliveries) NoteLastCommitted(delivery);
+    for (const mailbox::Stretch& stretch : commit->deliveries)
+      stretch.Each([&](mailbox::DeliveryNumber, const mailbox::Delivery& delivery) { NoteLastCommitted(delivery); });
   }
   std::vector<Remnant*> by_tags;
   for (auto& [id, remnant] : remnants_) {
@@ -100,13 +101,10 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
   // Only a successor could lack one of its commits.
   for (const mailbox::Store::Consumed& commit : copy_.mailboxes->consumed()) {
     if (copy_.no_successor || copy_.exact || commit.mailbox != &mailbox) continue;
-    for (const mailbox::Delivery& delivery : commit.deliveries) take(position.committed, delivery);
+    for (const mailbox::Stretch& stretch : commit.deliveries) stretch.Each(take);
     if (!copy_.mailboxes->has_undone_commits()) last_commits_.push_back(&commit);
   }
-  for (const auto& [number, delivery] : mailbox.aside()) take(number, delivery);
-  for (auto number = mailbox.before_first().next(); number <= position.last; number = number.next()) {
-    take(number, mailbox.at(number));
-  }
+  for (const auto [number, delivery] : mailbox.deliveries().From({})) take(number, delivery);
 }
 
 // After every association has its tags.

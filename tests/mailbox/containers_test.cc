@@ -1,58 +1,92 @@
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
-#include <set>
 
 #include "mailbox/checkpoints.h"
-#include "mailbox/deliveries_aside.h"
+#include "mailbox/deliveries.h"
 
 namespace hitless::mailbox {
 namespace {
 
-// Each delivery bears its own number as its association.
-class AsideAndModel : public ::testing::Test {
+// The model has each delivery's association, by its number.
+class DeliveriesAndModel : public ::testing::Test {
  protected:
-  void Add(uint64_t number) {
-    if (model.insert(number).second) aside.Add({number}, Delivery(Received{.association = {number}}));
+  static Delivery Make(uint64_t association, size_t size = 1) {
+    return Delivery(Received{.association = {association}, .message = {Payload(Bytes(size))}});
   }
-  void Take(uint64_t number) {
-    const std::optional<Delivery> taken = aside.Take({number});
-    ASSERT_EQ(taken ? taken->association().value : 0, model.erase(number) * number);
+  void PushBack(size_t size) {
+    ++last;
+    deliveries.PushBack({last}, Make(model[last] = last, size), 0);
+  }
+  void Remove(std::vector<DeliveryNumber> numbers) {
+    std::ranges::sort(numbers);
+    numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
+    std::map<uint64_t, uint64_t> expected, picked;
+    for (const DeliveryNumber number : numbers) expected.insert(model.extract(number.value));
+    const std::vector<Stretch> stretches = deliveries.Pick(numbers);
+    deliveries.Remove(stretches);
+    for (const Stretch& stretch : stretches)
+      stretch.Each(
+          [&](DeliveryNumber number, const Delivery& each) { picked[number.value] = each.association().value; });
+    ASSERT_EQ(picked, expected);
   }
   void CompareAround(uint64_t number) const {
     const auto first = model.lower_bound(number);
     const auto after = model.upper_bound(number);
-    ASSERT_EQ(aside.contains({number}), model.contains(number));
-    ASSERT_EQ(aside.FirstFrom({number}).value_or(DeliveryNumber{}).value, first == model.end() ? 0 : *first);
-    ASSERT_EQ(aside.LastThrough({number}).value_or(DeliveryNumber{}).value,
-              after == model.begin() ? 0 : *std::prev(after));
+    const Deliveries::Iterator found = deliveries.From({number});
+    ASSERT_EQ(deliveries.Find({number}) != nullptr, model.contains(number));
+    ASSERT_EQ(found.at_end() ? 0 : (*found).number.value, first == model.end() ? 0 : first->first);
+    ASSERT_EQ(deliveries.LastThrough({number}).value_or(DeliveryNumber{}).value,
+              after == model.begin() ? 0 : std::prev(after)->first);
   }
   void CompareAll() const {
-    std::vector<uint64_t> numbers;
-    for (const auto [number, delivery] : aside) {
-      ASSERT_EQ(delivery.association().value, number.value);
-      numbers.push_back(number.value);
-    }
-    ASSERT_TRUE(std::ranges::equal(numbers, model));
-    ASSERT_EQ(aside.size(), model.size());
+    std::map<uint64_t, uint64_t> all;
+    for (const auto [number, delivery] : deliveries.From({})) all[number.value] = delivery.association().value;
+    ASSERT_EQ(all, model);
   }
 
-  DeliveriesAside aside;
-  std::set<uint64_t> model;
+  Deliveries deliveries;
+  std::map<uint64_t, uint64_t> model;
+  uint64_t last = 1000;
 };
 
-TEST_F(AsideAndModel, AgreeAsDeliveriesOutlastTheirSlotsOrComeOutOfOrder) {
+TEST_F(DeliveriesAndModel, AgreeAsDeliveriesOutlastTheirRunsOrAreRestated) {
   std::mt19937_64 random(1);
-  uint64_t cursor = 10 * DeliveriesAside::kMostSlots;
-  const auto distance = [&] { return random() % (random() % 100 == 0 ? 2 * DeliveriesAside::kMostSlots : 20); };
-  for (int step = 0; step < 10'000 && !HasFailure(); ++step) {
-    Add(cursor += distance());
-    Add(cursor - distance());
-    for (int count = 0; count < 5; ++count) Take(cursor - distance());
-    if (const auto old = model.lower_bound(cursor - distance()); old != model.end()) Take(*old);
-    CompareAround(cursor + 3 - distance());
-    if (step % 1000 == 999) CompareAll();
+  const auto some_number = [&] { return last - random() % (random() % 20 == 0 ? last : 20); };
+  for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
+    for (int count = 0; count < 3; ++count) PushBack(random() % 4 == 0 ? mailbox::Run::kMostBytes / 2 : 1);
+    if (const uint64_t old = 1 + random() % 1000; model.emplace(old, old).second) deliveries.AddOld({old}, Make(old));
+    Remove({{some_number()}, {some_number()}, {some_number()}, {some_number()}, {last + 1}});
+    deliveries.OnCursorMoved({last});
+    CompareAround(some_number() + 3);
+    if (step % 2000 == 1999) CompareAll();
   }
+}
+
+TEST_F(DeliveriesAndModel, AgreeAfterARangeIsCutOutOfTheMiddleOfRuns) {
+  while (last < 1300) PushBack(1);
+  Deliveries other;
+  for (auto cut = deliveries.Cut({1050}, {1199}); !cut.empty(); cut.pop_back()) other.PushFront(std::move(cut.back()));
+  other.PushFront({1049}, Make(7));
+  deliveries.CloseUp({1050}, {1199});
+  for (uint64_t number = 1050; number <= 1300; ++number) number <= 1150 ? model[number] += 150 : model.erase(number);
+  CompareAll();
+  EXPECT_EQ(other.Find({1049})->association().value, 7);
+  EXPECT_EQ(other.Find({1199})->association().value, 1199);
+  EXPECT_EQ(other.Find({1200}), nullptr);
+}
+
+TEST_F(DeliveriesAndModel, OneThatStaysDoesNotKeepItsRunForEver) {
+  PushBack(1);
+  const std::weak_ptr<mailbox::Run> run = deliveries.Pick({{DeliveryNumber{last}}}).front().run;
+  for (size_t count = 0; count <= (Deliveries::kMostStretchesPassed + 1) * mailbox::Run::kMostPlaces; ++count) {
+    PushBack(1);
+    if (last % mailbox::Run::kMostPlaces != 0) Remove({{last}});
+    deliveries.OnCursorMoved({last});
+  }
+  EXPECT_TRUE(run.expired());
+  CompareAll();
 }
 
 TEST(Checkpoints, UndoTakesBackAdditionsRemovalsAndRepeats) {

@@ -80,14 +80,15 @@ TEST_F(BehindAFlood, EndOfItsAssociationStaysBehindIt) {
   a().replica->Open("app", 2 * kMiB, "192.0.2.12");
   Run(200ms);
   const Mailbox& mailbox = *a().replica->mailboxes.Find("app");
-  EXPECT_EQ(mailbox.deliveries().end()[-2], Delivery(*mailbox.NextClosingAfter({})));
+  EXPECT_EQ(mailbox.at({mailbox.position().last.value - 1}), Delivery(*mailbox.NextClosingAfter({})));
 }
 
 TEST_F(BehindAFlood, PeerWithAnOrdinaryShareIsNotOvertaken) {
   Flood();
   for (int number = 0; number < kFlood / 8; ++number) a().replica->Arrive(quiet, "quiet");
   Run(200ms);
-  EXPECT_EQ(a().replica->mailboxes.Find("app")->deliveries()[2].association(), loud);
+  const Mailbox& mailbox = *a().replica->mailboxes.Find("app");
+  EXPECT_EQ(mailbox.at(mailbox.before_first() + 3).association(), loud);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ class LateWal : public TwoDisks {
       pair.Start(side);
       pair.RunFor(1ms);
       for (const Replica* copy : pair.node(side).copies()) {
-        for (const mailbox::Delivery& delivery : copy->mailboxes.Find("echo")->deliveries()) {
+        for (const auto [number, delivery] : copy->mailboxes.Find("echo")->deliveries().From({})) {
           delivery.Visit(Overloaded{
               [&](const mailbox::Received& message) { tsns.insert(static_cast<uint32_t>(message.tsns.first.value)); },
               [](const auto&) {}});

@@ -1,0 +1,69 @@
+#include "mailbox/run.h"
+
+#include "mailbox/protocol.h"
+
+namespace hitless::mailbox {
+namespace {
+
+static_assert(kMaxWorkers <= 256, "a seat takes one byte");
+
+size_t FrameSizeOf(const auto& content) {
+  const frame::Delivered<decltype(content)> frame{{}, content};
+  return kRecordLengthSize + EncodedSize(frame.kType, frame);
+}
+
+uint8_t SeatOf(const Received& message, uint32_t seats) { return seats > 1 ? message.association.value % seats : 0; }
+
+}  // namespace
+
+// The payloads have left the cache by now.
+Run::~Run() {
+  for (size_t place = 0; place < places_; ++place) deliveries_[place].PrefetchCount();
+}
+
+void Run::Put(size_t place, Delivery&& delivery) {
+  notices_ &= ~(Marks{1} << place);
+  if (const Received* const message = delivery.received()) {
+    seat_of_[place] = SeatOf(*message, seats_);
+    frame_sizes_[place] = FrameSizeOf(Received{}) + delivery.size();
+  } else {
+    notices_ |= Marks{1} << place;
+    delivery.Visit([&](const auto& content) { frame_sizes_[place] = FrameSizeOf(content); });
+  }
+  deliveries_[place] = std::move(delivery);
+}
+
+Marks Run::MessagesOf(Share share, size_t first, size_t count) {
+  if (seats_ != share.seats) {
+    seats_ = share.seats;
+    for (size_t place = 0; place < places_; ++place) {
+      if (const Received* const message = deliveries_[place].received()) seat_of_[place] = SeatOf(*message, seats_);
+    }
+  }
+  Marks marks = 0;
+  for (size_t index = 0; index < count; ++index) marks |= Marks{seat_of_[first + index] == share.seat} << index;
+  return marks & ~(notices_ >> first);
+}
+
+Stretch Stretch::Of(DeliveryNumber number, Delivery delivery) {
+  Stretch stretch{.run = std::make_shared<Run>(1, Maker{}, 0), .first = number, .marks = 1, .count = 1};
+  stretch.run->Put(0, std::move(delivery));
+  return stretch;
+}
+
+void RunWriter::MakeRoom(const Delivery& delivery, uint32_t seats) {
+  if (run_ && bytes_ + delivery.charge() <= Run::kMostBytes) return;
+  const size_t places = std::clamp<size_t>(Run::kMostBytes / delivery.charge(), 1, Run::kMostPlaces);
+  run_ = std::make_shared<Run>(places, maker_, seats);
+  used_ = bytes_ = 0;
+}
+
+const Delivery& RunWriter::Put(size_t place, Delivery&& delivery) {
+  Run& run = *run_;
+  bytes_ += delivery.charge();
+  run.Put(place, std::move(delivery));
+  if (used_ == run.places()) run_.reset();
+  return run[place];
+}
+
+}  // namespace hitless::mailbox

@@ -29,6 +29,33 @@ void Follower::RestateFirst(Unreplicated unreplicated) {
   urgent_ = std::move(unreplicated);
 }
 
+void Follower::BeginFork(size_t parts) {
+  if (snapshot_ && snapshot_->pieces.size() < parts) snapshot_->pieces.resize(parts);
+}
+
+bool Follower::Prepare(size_t part, const sctp::Tcb& tcb) {
+  if (!snapshot_) return true;
+  Piece& piece = snapshot_->pieces[part];
+  const size_t before = piece.facts.size();
+  const bool is_ready = snapshot_->associations.Prepare(tcb, piece.part, piece);
+  if (signposts_ && piece.facts.size() > before) signposts_->Name(tcb, piece.names);
+  return is_ready;
+}
+
+void Follower::EndFork() {
+  if (!snapshot_) return;
+  for (Piece& piece : snapshot_->pieces) {
+    if (piece.facts.empty()) continue;
+    log_.HandOut();
+    restated_ += piece.facts.size();
+    restated_in_all_ += piece.facts.size();
+    Append(feed_.open(), piece.facts.Take());
+    if (signposts_) signposts_->Add(piece.names);
+    piece.names.clear();
+    snapshot_->associations.Join(piece.part);
+  }
+}
+
 size_t Follower::snapshot_size() const {
   constexpr size_t kImageSize = 256;
   const sctp::Store& store = log_.replica().associations;
@@ -101,9 +128,9 @@ bool Follower::StepUrgent() {
 }
 
 void Follower::AdvanceSnapshot() {
-  for (int step = 0; step < steps_per_turn_ && restated_ < feed_.pacer().allowance_for_images(); ++step) {
+  for (int step = 0; step < steps_per_turn_ && restated_ < feed_.snapshot_allowance(); ++step) {
     if (snapshot_->associations.StepControl()) continue;
-    if (awaits_holdings() || restated_ >= feed_.snapshot_allowance()) return;
+    if (awaits_holdings()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
     if (log_.format() > kOldestFormat) Restate(FormatRaised{log_.format()});
     Restate(SnapshotEnded{{},

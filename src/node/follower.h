@@ -42,7 +42,10 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
     feed_.AskForReceipt();
   }
   bool is_restating() const { return snapshot_.has_value(); }
-  bool Awaits(const sctp::Tcb& tcb) const { return snapshot_ && snapshot_->associations.Awaits(tcb); }
+  // As in Log.
+  void BeginFork(size_t parts);
+  bool Prepare(size_t part, const sctp::Tcb& tcb);
+  void EndFork();
   // Ends the turn, after adding as much of the snapshot as the pacer allows.
   const replication::Batch* Seal(AwakeTime awake);
 
@@ -66,11 +69,21 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   const replication::Feed& feed() const { return feed_; }
 
  private:
+  // What one task of a fork has restated.
+  struct alignas(kCacheLine) Piece final : sctp::Recorder {
+    void Record(const sctp::Fact& fact) override { AppendRecord(facts, fact); }
+
+    sctp::Snapshot::Part part;
+    SharedBytes facts;
+    Bytes names;  // for the signposts
+  };
+
   struct Snapshot {
     Snapshot(Follower& follower, const Replica& replica);
 
     sctp::Snapshot associations;
     mailbox::Snapshot mailboxes;
+    std::deque<Piece> pieces;
   };
 
   // The snapshot's way in.

@@ -8,7 +8,7 @@ LocalLog::LocalLog(Context& context, Replica& replica, const std::optional<WalEn
 }
 
 bool LocalLog::Follow(const link::Facts& batch, EarlierCopies earlier) {
-  if (log_.Follow(batch.facts, batch.index, earlier)) return true;
+  if (reader_.Follow(batch.facts, batch.index, earlier)) return true;
   wal_.reset();
   return false;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/batch_reader.h"
 #include "node/disk_budget.h"
 #include "node/wal.h"
 
@@ -52,6 +53,7 @@ class LocalLog {
  private:
   Context& context_;
   Log log_;
+  BatchReader reader_{log_, std::bind_front(&Environment::RunTogether, &context_.environment)};
   std::optional<WalEnd> recovered_;  // until the copy is resumed
   std::optional<Wal> wal_;
   MatesDisk mates_disk_;

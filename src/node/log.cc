@@ -3,7 +3,6 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "node/follower.h"
-#include "sctp/containers/prefetch.h"
 
 namespace hitless::node {
 
@@ -15,10 +14,28 @@ void Log::RaiseFormat(FormatLevel level) {
   if (level > format()) HITLESS_ASSERT(Take(FormatRaised{level}));
 }
 
-void Log::RecordEncoded(const SharedBytes& facts) {
+void Log::BeginFork(size_t parts, bool marks_parts) {
+  marked_parts_ = marks_parts && format() >= FormatLevel::k3_0 ? parts : 0;
+  for (Follower* follower : followers_) follower->BeginFork(parts);
+}
+
+bool Log::Prepare(size_t part, const sctp::Tcb& tcb) {
+  return std::ranges::all_of(followers_, [&](Follower* follower) { return follower->Prepare(part, tcb); });
+}
+
+bool Log::is_restating() const { return std::ranges::any_of(followers_, &Follower::is_restating); }
+
+void Log::EndFork() {
+  for (Follower* follower : followers_) follower->EndFork();
+}
+
+void Log::RecordPart(size_t part, const SharedBytes& facts) {
   if (facts.empty()) return;
   RecordNoOp();
-  if (!followers_.empty()) Append(encoded_, facts);
+  if (followers_.empty()) return;
+  if (marked_parts_ > 0)
+    AppendRecord(encoded_, PartBegun{static_cast<uint8_t>(part), marked_parts_, static_cast<uint32_t>(facts.size())});
+  Append(encoded_, facts);
 }
 
 void Log::RecordNoOp() {
@@ -26,31 +43,20 @@ void Log::RecordNoOp() {
   for (Follower* follower : followers_) follower->DemandBatch();
 }
 
-// A snapshot must see each fact before it is applied. Otherwise the batch is passed on as it came.
-bool Log::Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier) {
+void Log::BeginFollowing(replication::LogIndex index) {
   latest_ = index;
   turn_has_facts_ = true;
-  const bool restates = std::ranges::any_of(followers_, &Follower::is_restating);
   for (Follower* follower : followers_) follower->DemandBatch();
-  if (!restates && !followers_.empty()) Append(encoded_, facts);
-  const bool fits = restates ? TakeEach(facts) : replica_.Apply(facts, earlier);
-  EndTurn();
-  return fits;
 }
 
-bool Log::TakeEach(ByteView facts) {
-  for (size_t count = 0; !facts.empty(); ++count) {
-    if (count % sctp::kLookAhead == 0) replica_.ExpectNext(facts);
-    const auto raw = TakeRecord(facts);
-    if (!raw) return false;
-    if (const auto fact = DecodeRecord<sctp::Fact>(*raw)) {
-      if (!Take(*fact)) return false;
-    } else if (const auto raised = DecodeRecordAs<FormatRaised>(*raw)) {
-      if (!Take(*raised)) return false;
-    } else if (const auto other = DecodeRecord<mailbox::Fact>(*raw); !other || !Take(*other)) {
-      return false;
-    }
-  }
+// A snapshot must see each fact before it is applied. The fact is passed on as it came.
+bool Log::Follow(ByteView& facts, EarlierCopies earlier) {
+  const ByteView before = facts;
+  const std::optional<RawRecord> fact = TakeRecord(facts);
+  if (!fact) return false;
+  if (const auto decoded = is_restating() ? DecodeRecord<sctp::Fact>(*fact) : std::nullopt) return Take(*decoded);
+  if (!replica_.Apply(*fact, earlier)) return false;
+  if (!followers_.empty()) Append(encoded_, before.first(fact->encoded_size()));
   return true;
 }
 
@@ -81,10 +87,6 @@ bool Log::Take(const FormatRaised& fact) {
 void Log::HandOut() {
   for (Follower* follower : followers_) Append(follower->feed().open(), encoded_);
   encoded_.Pop(encoded_.size());
-}
-
-bool Log::IsAwaitedBySnapshot(const sctp::Tcb& tcb) const {
-  return std::ranges::any_of(followers_, [&](const Follower* follower) { return follower->Awaits(tcb); });
 }
 
 void Log::OnReleased(replication::LogIndex index) {

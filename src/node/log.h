@@ -19,8 +19,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
   bool RecordIfItFits(const sctp::Fact& fact) override { return Take(fact); }
-  // Facts that have been applied already. None may be a commit, or need anything that a snapshot has yet to restate.
-  void RecordEncoded(const SharedBytes& facts);
   FormatLevel format() const override { return replica_.format; }
   // It does nothing if that level is in force already.
   void RaiseFormat(FormatLevel level);
@@ -29,10 +27,22 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void SetLacksWal(bool lacks) { lacks_wal_ = lacks; }  // The mate's may then be the only one, and still be filling.
   // The NoOp: a turn that changes nothing, but has an index, and so a batch for every follower.
   void RecordNoOp();
-  // A batch of another node's log, which ends at `index`. False means that a fact was malformed or did not fit.
-  [[nodiscard]] bool Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier);
-  // Whether some follower must be given the association's next fact through Record.
-  bool IsAwaitedBySnapshot(const sctp::Tcb& tcb) const;
+
+  // In a fork, each task applies and encodes the facts of its own associations, which make a *part* of the batch.
+  // With `marks_parts`, the mate is told where those are.
+  void BeginFork(size_t parts, bool marks_parts);
+  // For a task, before it makes facts of that association: restates it to each follower that lacks it. If this returns
+  // false, the association's next fact must go through Record.
+  bool Prepare(size_t part, const sctp::Tcb& tcb);
+  bool is_restating() const;  // Otherwise that call may be left out.
+  void EndFork();
+  // After that, by rising numbers. No fact may be a commit.
+  void RecordPart(size_t part, const SharedBytes& facts);
+
+  // For node::BatchReader: the batch of another node's log that ends at `index` begins. The second takes its next fact.
+  void BeginFollowing(replication::LogIndex index);
+  [[nodiscard]] bool Follow(ByteView& facts, EarlierCopies earlier);
+
   // What another primary has said of later indexes no longer holds.
   void BeginEpoch() { released_ = std::min(released_, latest_); }
 
@@ -41,6 +51,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   replication::LogIndex latest() const { return latest_; }
   bool turn_has_facts() const { return turn_has_facts_; }
   Replica& replica() const { return replica_; }
+  bool has_followers() const { return !followers_.empty(); }
 
   // Every possible successor has the facts up to there.
   void OnReleased(replication::LogIndex index);
@@ -60,7 +71,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void NoteFact();
   // Gives every follower the facts so far, which it needs before it adds any of its own or ends a batch.
   void HandOut();
-  bool TakeEach(ByteView facts);
   bool Take(const sctp::Fact& fact);
   bool Take(const mailbox::Fact& fact);
   bool Take(const FormatRaised& fact);
@@ -73,6 +83,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   replication::LogIndex released_;
   bool turn_has_facts_ = false;
   bool lacks_wal_ = false;
+  uint8_t marked_parts_ = 0;  // of the latest fork
 };
 
 }  // namespace hitless::node

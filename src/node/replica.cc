@@ -1,6 +1,7 @@
 #include "node/replica.h"
 
 #include "base/codec.h"
+#include "base/overloaded.h"
 #include "node/range.h"
 #include "sctp/containers/prefetch.h"
 
@@ -16,11 +17,11 @@ bool DecodeAndApply(const RawRecord& raw, auto& store) {
 
 }  // namespace
 
-// The facts of messages begin with their association's id. Whatever another begins with is merely a useless hint.
+// Whatever another fact begins with is merely a useless hint.
 void Replica::ExpectNext(ByteView facts) const {
   absl::InlinedVector<AssociationId, sctp::kLookAhead> ids;
   for (std::optional<RawRecord> raw; ids.size() < sctp::kLookAhead && (raw = TakeRecord(facts));) {
-    Decoder{raw->fields}(ids.emplace_back());
+    ids.push_back(SubjectOf(*raw));
   }
   associations.table().Expect(ids);
 }
@@ -41,43 +42,49 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
   for (size_t count = 0; !facts.empty(); ++count) {
     if (count % sctp::kLookAhead == 0) ExpectNext(facts);
     const auto raw = TakeRecord(facts);
-    if (!raw) return false;
-    if (!whole) {
-      if (const auto changed = DecodeRecordAs<mailbox::TableChanged>(*raw)) deletions.Note(*changed);
-    }
-    if (raw->type == SnapshotEnded::kType) {
-      auto ended = DecodeRecordAs<SnapshotEnded>(*raw);
-      if (!ended) return false;
-      for (sctp::Orphans::OfAssociation& orphans : ended->orphans) restated_orphans.Add(std::move(orphans));
-      associations.RestateOrphans(std::exchange(restated_orphans, {}));
-      mailboxes.RestateReleases(std::move(ended->releases));
-      for (const auto& [name, counters] : ended->named_counters) ended->counters.peers.push_back({name, {}, counters});
-      if (!associations.Apply(ended->counters)) return false;
-      whole = true;
-      deletions = {};
-    } else if (raw->type == FormatRaised::kType) {
-      const auto raised = DecodeRecordAs<FormatRaised>(*raw);
-      if (!raised || !Apply(*raised)) return false;
-    } else if (raw->type == ReleasesRestated::kType) {
-      auto restated = DecodeRecordAs<ReleasesRestated>(*raw);
-      if (!restated) return false;
-      mailboxes.RestateReleases(std::move(restated->releases));
-    } else if (raw->type == OrphansRestated::kType) {
-      auto restated = DecodeRecordAs<OrphansRestated>(*raw);
-      if (!restated) return false;
-      if (restated->is_first) restated_orphans = {};
-      restated_orphans.Add(std::move(restated->orphans));
-    } else if (raw->type == RangeReused::kType) {
-      const auto reused = DecodeRecordAs<RangeReused>(*raw);
-      if (!reused || reused->range.copy >= earlier.size()) return false;
-      if (!MoveRange(*reused, *earlier[reused->range.copy], *this)) return false;
-    } else if (!(raw->type < kFirstMailboxType ? DecodeAndApply<sctp::Fact>(*raw, associations)
-                                               : DecodeAndApply<mailbox::Fact>(*raw, mailboxes))) {
-      return false;
-    }
+    if (!raw || !Apply(*raw, earlier)) return false;
   }
-  const bool complete = associations.founded() && !associations.lacks_sends() && !mailboxes.lacks_deliveries();
-  return complete || !whole;
+  return IsConsistent();
+}
+
+bool Replica::IsConsistent() const {
+  return !whole || (associations.founded() && !associations.lacks_sends() && !mailboxes.lacks_deliveries());
+}
+
+bool Replica::Apply(const RawRecord& fact, EarlierCopies earlier) {
+  if (fact.type < kFirstMailboxType) return DecodeAndApply<sctp::Fact>(fact, associations);
+  if (!whole) {
+    if (const auto changed = DecodeRecordAs<mailbox::TableChanged>(fact)) deletions.Note(*changed);
+  }
+  if (fact.type < SnapshotEnded::kType) return DecodeAndApply<mailbox::Fact>(fact, mailboxes);
+  using Own = std::variant<PartBegun, SnapshotEnded, FormatRaised, ReleasesRestated, OrphansRestated, RangeReused>;
+  return VisitRecord<Own>(fact, Overloaded{[](PartBegun) { return true; },
+                                           [&](SnapshotEnded ended) {
+                                             for (auto& orphans : ended.orphans)
+                                               restated_orphans.Add(std::move(orphans));
+                                             associations.RestateOrphans(std::exchange(restated_orphans, {}));
+                                             mailboxes.RestateReleases(std::move(ended.releases));
+                                             for (const auto& [name, counters] : ended.named_counters)
+                                               ended.counters.peers.push_back({name, {}, counters});
+                                             if (!associations.Apply(ended.counters)) return false;
+                                             whole = true;
+                                             deletions = {};
+                                             return true;
+                                           },
+                                           [&](FormatRaised raised) { return Apply(raised); },
+                                           [&](ReleasesRestated restated) {
+                                             mailboxes.RestateReleases(std::move(restated.releases));
+                                             return true;
+                                           },
+                                           [&](OrphansRestated restated) {
+                                             if (restated.is_first) restated_orphans = {};
+                                             restated_orphans.Add(std::move(restated.orphans));
+                                             return true;
+                                           },
+                                           [&](const RangeReused& reused) {
+                                             return reused.range.copy < earlier.size() &&
+                                                    MoveRange(reused, *earlier[reused.range.copy], *this);
+                                           }});
 }
 
 }  // namespace hitless::node

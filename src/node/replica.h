@@ -31,6 +31,16 @@ struct FormatRaised {
   static void Fields(auto& self, auto&& visit) { visit(self.format); }
 };
 
+// The next `size` bytes of facts are what one shard has made in a fork. Parts that follow one another with rising
+// numbers concern different associations, so a follower may apply them side by side. Any reader may also ignore this.
+struct PartBegun {
+  static constexpr uint8_t kType = 132;
+  uint8_t number = 0;
+  uint8_t of = 0;  // the number of shards
+  uint32_t size = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.of, self.size); }
+};
+
 // Only in a WAL, ahead of its first snapshot. A WAL that never gets to the end of that still passes the releases on.
 struct ReleasesRestated {
   static constexpr uint8_t kType = 130;
@@ -49,6 +59,13 @@ struct OrphansRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.is_first, self.orphans); }
 };
 
+// The facts of messages, and all that a part may have, begin with their association's id.
+inline AssociationId SubjectOf(const RawRecord& fact) {
+  AssociationId id;
+  Decoder{fact.fields}(id);
+  return id;
+}
+
 struct Replica;
 using EarlierCopies = std::span<const std::unique_ptr<Replica>>;
 
@@ -60,7 +77,10 @@ struct Replica {
   // Applies a batch. False means that a fact was malformed or did not fit, and the replica can no longer be trusted.
   // Payloads that the facts name, and do not carry, are moved out of `earlier`.
   [[nodiscard]] bool Apply(ByteView facts, EarlierCopies earlier = {});
+  [[nodiscard]] bool Apply(const RawRecord& fact, EarlierCopies earlier);
   [[nodiscard]] bool Apply(const FormatRaised& fact);
+  // After a batch: whether it has all that it should.
+  bool IsConsistent() const;
   // Asks the cache for what the first sctp::kLookAhead of them will touch.
   void ExpectNext(ByteView facts) const;
   // What a snapshot restates beside the messages, the sends and their associations, and no reader can work off.

@@ -13,12 +13,19 @@ bool Shards::ShouldFork() const {
 
 void Shards::Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) {
   ran_at_ = context_.watch.now();
-  if (is_worth_threads || context_.config.always_forks) return context_.environment.RunTogether(shards(), step);
-  for (size_t shard = 0; shard < shards(); ++shard) step(shard);
+  const bool uses_threads = is_worth_threads || context_.config.always_forks;
+  restates_ = log_.is_restating();
+  log_.BeginFork(shards(), /*marks_parts=*/uses_threads);
+  if (uses_threads) {
+    context_.environment.RunTogether(shards(), step);
+  } else {
+    for (size_t shard = 0; shard < shards(); ++shard) step(shard);
+  }
+  log_.EndFork();
 }
 
 void Shards::Join(size_t shard, const SharedBytes& facts) {
-  if (!facts.empty()) log_.RecordEncoded(facts);
+  log_.RecordPart(shard, facts);
   sinks_[shard].Join();
 }
 
@@ -27,7 +34,7 @@ void Shards::Sink::Send(const sctp::Datagram& datagram) {
     return AppendRecord(outputs_, replication::OutputOf(datagram, watch_.now()));
   sctp::Datagram listed = datagram;
   uint8_t* const copy = Extend(listed_bytes_, datagram.packet.size());
-  std::ranges::copy(datagram.packet, copy);
+  std::memcpy(copy, datagram.packet.data(), datagram.packet.size());
   listed.packet = {copy, datagram.packet.size()};
   ListFor(datagram.route).Add(listed);
 }

@@ -24,7 +24,7 @@ class Shards final : public sctp::ShardHost {
   size_t shards() const override { return sinks_.size(); }
   void Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) override;
   sctp::PacketSink& SinkOf(size_t shard) override { return sinks_[shard]; }
-  bool IsAwaitedBySnapshot(const sctp::Tcb& tcb) const override { return log_.IsAwaitedBySnapshot(tcb); }
+  bool PrepareFollowers(size_t shard, const sctp::Tcb& tcb) override { return !restates_ || log_.Prepare(shard, tcb); }
   void Join(size_t shard, const SharedBytes& facts) override;
 
  private:
@@ -55,6 +55,7 @@ class Shards final : public sctp::ShardHost {
   Log& log_;
   std::deque<Sink> sinks_;
   Instant ran_at_ = kLongAgo;
+  bool restates_ = false;  // in this fork
 };
 
 }  // namespace hitless::node

@@ -37,7 +37,11 @@ void Signposts::Name(AssociationId id) {
   const sctp::Tcb* const tcb = replica_.associations.table().Find(id);
   if (tcb == nullptr) return;
   if (!tcb->is_up()) return handshakes_.push_back(id);
-  AppendRecord(new_names_, AssociationNamed{tcb->application, replica_.associations.InfoOf(id)});
+  Name(*tcb, new_names_);
+}
+
+void Signposts::Name(const sctp::Tcb& tcb, Bytes& names) const {
+  AppendRecord(names, AssociationNamed{tcb.application, replica_.associations.InfoOf(tcb.id)});
 }
 
 void Signposts::NameNewAssociations() {
@@ -68,7 +72,7 @@ void Signposts::NameOthersInTurn(size_t offset) {
     if (tcb == nullptr) break;
     named_in_turn_ = tcb->id;
     const size_t before = encoded_.size();
-    if (tcb->is_up()) AppendRecord(encoded_, AssociationNamed{tcb->application, store.InfoOf(tcb->id)});
+    if (tcb->is_up()) Name(*tcb, encoded_);
     turn_due_at_ += kWalBytesPerByteOfNames * (encoded_.size() - before);
   }
   turn_due_at_ = std::max(turn_due_at_, offset);

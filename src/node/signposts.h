@@ -36,6 +36,9 @@ class Signposts {
   // The segment's snapshot has restated that.
   void OnRestated(const sctp::Fact& fact);
   void OnRestated(const mailbox::Fact& fact);
+  // The same for images, in two steps. The first is for a fork, and an association that is up.
+  void Name(const sctp::Tcb& tcb, Bytes& names) const;
+  void Add(ByteView names) { Append(new_names_, names); }
   // For the batch that begins at `offset`, and has so many bytes of facts. They are valid until the next call.
   ByteView OfBatch(size_t offset, size_t facts);
 

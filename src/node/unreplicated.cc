@@ -1,6 +1,6 @@
 #include "node/unreplicated.h"
 
-#include "sctp/state/facts.h"
+#include "node/replica.h"
 
 namespace hitless::node {
 
@@ -28,6 +28,7 @@ void Unreplicated::Add(ByteView facts) {
       case mailbox::TableChanged::kType:
         table_changes.push_back(DecodeRecordAs<mailbox::TableChanged>(*fact).value());
         break;
+      case PartBegun::kType:
       case sctp::HorizonMoved::kType:
       case sctp::SendsAcknowledged::kType:
         break;

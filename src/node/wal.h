@@ -123,6 +123,7 @@ class Wal {
 
   void BeginChain(uint64_t id, replication::Position after);
   void BeginSegment();
+  void Compact();
   void FollowHome();
   void Write(const replication::Batch& batch);
   void Submit(const Pending& pending, uint64_t segment, replication::WalAppend append);

@@ -9,8 +9,6 @@ namespace {
 constexpr size_t kLeastWindow = 32 * kKiB;
 constexpr size_t kGreatestWindow = 16 * kMiB;
 constexpr size_t kPerTurn = 128 * kKiB;  // a millisecond of a 1 Gbit/s link, so that one batch is not itself a queue
-constexpr size_t kHeavyTurn = 32 * kKiB;
-constexpr size_t kMostPerTurn = 512 * kKiB;
 constexpr Duration kTolerableQueue = 4ms;
 constexpr Duration kStandingAfter = 50ms;
 constexpr Duration kPeriod = 500ms;
@@ -24,12 +22,7 @@ size_t Pacer::allowance() const {
   return std::min(first ? kLeastWindow : kPerTurn, room);
 }
 
-size_t Pacer::allowance_for_images() const {
-  return std::max(allowance(), live_per_turn_ < kHeavyTurn ? 0 : std::min(2 * live_per_turn_, kMostPerTurn));
-}
-
 void Pacer::OnSealed(size_t live_bytes, size_t snapshot_bytes) {
-  live_per_turn_ = (7 * live_per_turn_ + std::min(live_bytes, kMostPerTurn)) / 8;
   const int64_t change = static_cast<int64_t>(live_bytes / 2) - static_cast<int64_t>(snapshot_bytes);
   earned_ = guaranteed_ ? std::clamp<int64_t>(earned_ + change, -int64_t{kGreatestWindow}, kPerTurn) : 0;
 }

@@ -14,9 +14,6 @@ class Pacer {
  public:
   // How many bytes of snapshot this turn may add.
   size_t allowance() const;
-  // A heavy log soon needs most associations' images anyway, and no shard may touch one that a follower lacks. So they
-  // keep pace with such a log, whatever the window is.
-  size_t allowance_for_images() const;
 
   // A log that fills the link leaves a snapshot no room. While new work yields to it, the snapshot therefore earns a
   // third of the link, however long the queue.
@@ -36,7 +33,6 @@ class Pacer {
 
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
-  size_t live_per_turn_ = 0;  // bytes, smoothed
   bool guaranteed_ = false;
   int64_t earned_ = 0;  // bytes; one step of a snapshot may overdraw it
   Duration tolerated_{};

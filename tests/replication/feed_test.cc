@@ -122,15 +122,5 @@ TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomAgainAfterThePathHasBecomeLonger)
   EXPECT_LT(queue(), 12ms);
 }
 
-// A retired node leaves when its gate is empty, and its last confirmation must leave first.
-TEST(Pacer, LetsOnlyImagesKeepPaceWithAHeavyLog) {
-  Pacer pacer;
-  pacer.OnSent(16 * kMiB);
-  EXPECT_EQ(pacer.allowance_for_images(), 0u);
-  for (int turn = 0; turn < 50; ++turn) pacer.OnSealed(100 * kKiB, 0);
-  EXPECT_GT(pacer.allowance_for_images(), 100 * kKiB);
-  EXPECT_EQ(pacer.allowance(), 0u);
-}
-
 }  // namespace
 }  // namespace hitless::replication

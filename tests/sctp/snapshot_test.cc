@@ -32,7 +32,12 @@ class Snapshots : public ::testing::TestWithParam<uint64_t> {
       snapshot.Before(fact);
       follower.Record(fact);
     };
-    primary.is_awaited_by_snapshot = [&](const Tcb& tcb) { return snapshot.Awaits(tcb); };
+    primary.is_awaited_by_snapshot = [&](const Tcb& tcb) {
+      Snapshot::Part part;
+      const bool is_ready = snapshot.Prepare(tcb, part, follower);
+      snapshot.Join(part);
+      return !is_ready;
+    };
     bool finished = false;
     for (; steps > 0 && !finished; --steps) {
       Step();

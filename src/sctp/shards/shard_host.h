@@ -20,8 +20,9 @@ class ShardHost {
   virtual void Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) = 0;
   // These two are for those calls. The sink keeps the shard's packets.
   virtual PacketSink& SinkOf(size_t shard) = 0;
-  // Whether a snapshot must see the association's next fact before it is applied.
-  virtual bool IsAwaitedBySnapshot(const Tcb& tcb) const = 0;
+  // Before the association makes a fact: restates it to each follower that lacks it. False means that only the loop
+  // can.
+  virtual bool PrepareFollowers(size_t shard, const Tcb& tcb) = 0;
 
   // After Run: takes the shard's packets into the turn, and its encoded facts, which the store has had already.
   virtual void Join(size_t shard, const SharedBytes& facts) = 0;

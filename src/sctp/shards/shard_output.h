@@ -29,7 +29,8 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   StorePart& Fork();
   void Join();
   void Refund(AssociationId id, size_t bytes) { outlets_.store.Refund(id, bytes, &part_); }
-  bool IsAwaitedBySnapshot(const Tcb& tcb) const { return outlets_.host->IsAwaitedBySnapshot(tcb); }
+  // As in ShardHost, which first does what it can.
+  bool IsAwaitedBySnapshot(const Tcb& tcb) const { return !outlets_.host->PrepareFollowers(shard_, tcb); }
 
   void Record(const Fact& fact) override;
   bool RecordIfItFits(const Fact& fact) override;

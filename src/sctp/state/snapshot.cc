@@ -104,19 +104,30 @@ void Snapshot::HurryNewestSends(AssociationId id, size_t bytes) {
 void Snapshot::EnsureImage(AssociationId id) {
   if (!LacksImage(id)) return;
   const Tcb* const tcb = store_.table().Find(id);
-  PrefetchMembers(tcb, tcb + 1);
-  restated_early_.insert(id);
-  RestateImage(*tcb);
+  RestateImage(*tcb, own_, out_);
+  Join(own_);
 }
 
-void Snapshot::RestateImage(const Tcb& tcb) {
-  tcb.CopyTo(std::get<ImageRestated>(restated_image_).image);
-  out_.Record(restated_image_);
+void Snapshot::RestateImage(const Tcb& tcb, Part& part, Recorder& out) const {
+  PrefetchMembers(&tcb, &tcb + 1);
+  part.restated.insert(tcb.id);
+  tcb.CopyTo(std::get<ImageRestated>(part.image).image);
+  out.Record(part.image);
   const std::span<const PeerAsconf> earlier = store_.EarlierAsconfsOf(tcb.id);
-  for (const PeerAsconf& each : earlier) out_.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});
-  if (!earlier.empty()) out_.Record(AsconfAnswered{tcb.id, tcb.peer_asconf, /*behind_another=*/true});
+  for (const PeerAsconf& each : earlier) out.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});
+  if (!earlier.empty()) out.Record(AsconfAnswered{tcb.id, tcb.peer_asconf, /*behind_another=*/true});
   if (tcb.held.empty() && tcb.outbound.sends().empty()) return;
-  owed_[tcb.id] = {.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}};
+  part.owed.emplace_back(
+      tcb.id, Owed{.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}});
+}
+
+void Snapshot::Join(Part& part) {
+  for (const AssociationId id : part.restated) {
+    if (id > walked_) restated_early_.insert(id);
+  }
+  part.restated.clear();
+  for (auto& [id, owed] : part.owed) owed_[id] = std::move(owed);
+  part.owed.clear();
 }
 
 bool Snapshot::StepControl() {
@@ -128,7 +139,9 @@ bool Snapshot::StepControl() {
   }
   walked_ = tcb->id;
   ExpectAheadOf(walked_, store_.table());
-  if (restated_early_.erase(tcb->id) == 0) RestateImage(*tcb);
+  if (restated_early_.erase(tcb->id) != 0) return true;
+  RestateImage(*tcb, own_, out_);
+  Join(own_);
   return true;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "sctp/state/reuse.h"
 #include "sctp/state/store.h"
 
@@ -9,13 +11,34 @@ namespace hitless::sctp {
 // and payloads behind them, and whatever a live fact needs jumps the queue.
 class Snapshot {
  public:
+  // The payloads that an association had when its image was taken, less those restated since.
+  struct Owed {
+    Tsn sends_before;
+    Extent held;
+    absl::btree_set<Tsn> completed;  // messages that have jumped the queue, by their first fragments
+  };
+
+  // The images that one task of a fork has restated, until Join.
+  struct Part {
+    absl::flat_hash_set<AssociationId> restated;
+    std::vector<std::pair<AssociationId, Owed>> owed;
+    Fact image = ImageRestated{};  // used again and again, which saves a takeover thousands of allocations
+  };
+
   // `out` only encodes; it does not apply.
   Snapshot(const Store& store, Recorder& out, Reuser* reuser = nullptr);
 
   // Called before `live` is logged and applied.
   void Before(const Fact& live);
-  // Otherwise that call may be left out, for any fact of this association but its end.
-  bool Awaits(const Tcb& tcb) const { return LacksImage(tcb.id) || (!tcb.held.empty() && owed_.contains(tcb.id)); }
+  // In a fork this takes the place of that call, for any fact of the association but its end. It changes only `part`.
+  // It returns false, having done nothing, if the follower lacks held chunks, which only Before restates in time.
+  bool Prepare(const Tcb& tcb, Part& part, Recorder& out) const {
+    if (!LacksImage(tcb.id) || part.restated.contains(tcb.id)) return tcb.held.empty() || !owed_.contains(tcb.id);
+    if (!tcb.held.empty() || !tcb.is_up()) return false;
+    RestateImage(tcb, part, out);
+    return true;
+  }
+  void Join(Part& part);
   // Called before the facts go out. A spool can hold only whole messages, so a follower that is given the last missing
   // fragment of a message gets the others with it.
   void CompleteMessages();
@@ -30,18 +53,11 @@ class Snapshot {
   void HurryNewestSends(AssociationId id, size_t bytes);
 
  private:
-  // The payloads that an association had when its image was taken, less those restated since.
-  struct Owed {
-    Tsn sends_before;
-    Extent held;
-    absl::btree_set<Tsn> completed;  // messages that have jumped the queue, by their first fragments
-  };
-
   bool LacksImage(AssociationId id) const {
     return id > walked_ && id < first_unborn_ && !restated_early_.contains(id);
   }
   void EnsureImage(AssociationId id);
-  void RestateImage(const Tcb& tcb);
+  void RestateImage(const Tcb& tcb, Part& part, Recorder& out) const;
   void HurryHeld(const Tcb& tcb, const Owed& owed, Extent extent);
   // Each stops once it has restated `budget` bytes, and returns whether it got to the end.
   bool RestateSends(const Tcb& tcb, Owed& owed, size_t budget);
@@ -54,10 +70,10 @@ class Snapshot {
   Reuser* const reuser_;
   const AssociationId first_unborn_;  // the follower sees this one and all later ones open
   AssociationId walked_;
-  absl::btree_set<AssociationId> restated_early_;  // ahead of the walk
+  absl::flat_hash_set<AssociationId> restated_early_;  // ahead of the walk
   absl::btree_map<AssociationId, Owed> owed_;
   std::vector<std::pair<AssociationId, Tsn>> new_fragments_;
-  Fact restated_image_ = ImageRestated{};  // used again and again, which saves a takeover thousands of allocations
+  Part own_;  // for what the loop restates
 };
 
 }  // namespace hitless::sctp

@@ -19,11 +19,7 @@ bool Store::Apply(const Fact& fact) {
 }
 
 bool Store::Apply(const Fact& fact, StorePart& part) {
-  const auto apply = [&](const auto& alternative) {
-    if constexpr (requires { this->On(alternative, &part); }) return this->On(alternative, &part);
-    return false;
-  };
-  return std::visit(apply, fact);
+  return std::visit([&](const auto& alternative) { return Apply(alternative, part); }, fact);
 }
 
 bool Store::On(const Founded& fact) {
@@ -42,12 +38,12 @@ const Tcb* Store::Put(const Image& image) {
   if (control.is_up()) ++associations_up_;
   AccountTie account = accounts_.Join(control.peer);
   if (const Tcb* const earlier = table_.Find(control.id)) {
-    queues_lacking_ -= earlier->outbound.lacks_sends();
+    totals_.queues_lacking -= earlier->outbound.lacks_sends();
     accounts_.Leave(earlier->account);
   }
   Tcb& tcb = table_.Put(image);
   tcb.account = std::move(account);
-  queues_lacking_ += tcb.outbound.lacks_sends();
+  totals_.queues_lacking += tcb.outbound.lacks_sends();
   return &tcb;
 }
 
@@ -104,7 +100,7 @@ bool Store::On(const Closed& fact) {
   accounts_.Leave(tcb->account);
   totals_.outbound_bytes -= tcb->outbound.bytes();
   totals_.applications[totals_.PlaceOf(tcb->application)].outbound_bytes -= tcb->outbound.bytes();
-  queues_lacking_ -= tcb->outbound.lacks_sends();
+  totals_.queues_lacking -= tcb->outbound.lacks_sends();
   earlier_asconfs_.erase(fact.id);
   table_.Erase(fact.id);
   return true;

@@ -25,6 +25,10 @@ class Store {
   // The same, but it changes only the fact's own TCB, and keeps the rest in `part`. So several threads may call it at
   // once, each for its own shard. A fact that opens or closes an association, or changes its endpoints, does not fit.
   [[nodiscard]] bool Apply(const Fact& fact, StorePart& part);
+  [[nodiscard]] bool Apply(const auto& fact, StorePart& part) {
+    if constexpr (requires { this->On(fact, &part); }) return On(fact, &part);
+    return false;
+  }
   // Completes those facts, before any other is applied.
   void Join(StorePart& part);
 
@@ -72,7 +76,7 @@ class Store {
   std::optional<AssociationId> NextAfter(AssociationId id) const;
 
   // Some send queue is still to be restated, so no engine may run on this store.
-  bool lacks_sends() const { return queues_lacking_ > 0; }
+  bool lacks_sends() const { return totals_.queues_lacking > 0; }
   size_t associations() const { return associations_up_; }
   size_t inbound_bytes() const { return totals_.unread_bytes + totals_.held_bytes; }
   size_t unread_bytes() const { return totals_.unread_bytes; }  // It wraps if more is refunded than was charged.
@@ -163,7 +167,6 @@ class Store {
   absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
   alignas(kCacheLine) Totals totals_;
-  size_t queues_lacking_ = 0;
 };
 
 // In facts of a bounded size.

@@ -45,6 +45,7 @@ void Store::Join(StorePart& part) {
   Totals& added = part.totals_;
   totals_.unread_bytes += std::exchange(added.unread_bytes, 0);
   totals_.held_bytes += std::exchange(added.held_bytes, 0);
+  totals_.queues_lacking += std::exchange(added.queues_lacking, 0);
   totals_.outbound_bytes += std::exchange(added.outbound_bytes, 0);
   for (auto& [name, outbound_bytes] : added.applications)
     totals_.applications[totals_.PlaceOf(name)].outbound_bytes += std::exchange(outbound_bytes, 0);
@@ -145,9 +146,9 @@ bool Store::On(const ChunkDiscarded& fact, StorePart* part) {
 bool Store::ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part) {
   if (!tcb || !tcb->is_up()) return false;
   const size_t before = tcb->outbound.bytes();
-  const bool lacked = queues_lacking_ > 0 && tcb->outbound.lacks_sends();
+  const bool lacked = lacks_sends() && tcb->outbound.lacks_sends();
   const bool fits = change(tcb->outbound);
-  if (lacked && !tcb->outbound.lacks_sends()) --queues_lacking_;
+  if (lacked && !tcb->outbound.lacks_sends()) --TotalsIn(part).queues_lacking;
   if (const size_t added = tcb->outbound.bytes() - before; added != 0) {
     Totals& totals = TotalsIn(part);
     totals.outbound_bytes += added;

@@ -25,6 +25,7 @@ class Totals {
   size_t unread_bytes = 0;
   size_t held_bytes = 0;
   size_t outbound_bytes = 0;
+  size_t queues_lacking = 0;  // how many send queues are still to be restated
   std::vector<Application> applications;
 
  private:

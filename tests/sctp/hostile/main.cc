@@ -81,7 +81,13 @@ class Game {
  public:
   Game() {
     gateway_.settles_at_once = false;
-    gateway_.is_awaited_by_snapshot = [this](const Tcb& tcb) { return snapshot_ && snapshot_->Awaits(tcb); };
+    gateway_.is_awaited_by_snapshot = [this](const Tcb& tcb) {
+      if (!snapshot_) return false;
+      Snapshot::Part part;
+      const bool is_ready = snapshot_->Prepare(tcb, part, *follower_);
+      snapshot_->Join(part);
+      return !is_ready;
+    };
     gateway_.Flush();
     const std::vector<SentPacket> dials = std::exchange(gateway_.sent, {});
     bystander_.route = {gateway_.config.addresses[0][0], kBystander, 9899};

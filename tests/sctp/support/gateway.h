@@ -127,7 +127,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
     for (size_t left = shards_; left > 0; --left) step(left - 1);
   }
   PacketSink& SinkOf(size_t) override { return *this; }
-  bool IsAwaitedBySnapshot(const Tcb& tcb) const override { return is_awaited_by_snapshot(tcb); }
+  bool PrepareFollowers(size_t, const Tcb& tcb) override { return !is_awaited_by_snapshot(tcb); }
   void Join(size_t, const SharedBytes& facts) override;
   void Promote(const Startup& startup);
   void StartEngine(const Startup& startup);

@@ -6,15 +6,12 @@
 namespace hitless {
 namespace {
 
-// A word at a time, since every byte of the log passes through here.
+// A line of the cache at a time, since every byte of the log passes through here.
 void XorInto(uint8_t* sum, ByteView bytes) {
+  using Line [[gnu::vector_size(kCacheLine), gnu::aligned(1), gnu::may_alias]] = uint8_t;
   size_t done = 0;
-  for (uint64_t one = 0, other = 0; done + sizeof one <= bytes.size(); done += sizeof one) {
-    std::memcpy(&one, sum + done, sizeof one);
-    std::memcpy(&other, bytes.data() + done, sizeof other);
-    one ^= other;
-    std::memcpy(sum + done, &one, sizeof one);
-  }
+  for (; done + kCacheLine <= bytes.size(); done += kCacheLine)
+    *reinterpret_cast<Line*>(sum + done) ^= *reinterpret_cast<const Line*>(bytes.data() + done);
   for (; done < bytes.size(); ++done) sum[done] ^= bytes[done];
 }
 

@@ -324,7 +324,7 @@ size_t WalFile::room() const { return kParityOffset / kBlockSize * kBytesPerBloc
 
 void WalFile::AddBlock() {
   Block& block = blocks_.emplace_back();
-  for (size_t at = 0; at < kBlockSize; at += kSectorSize) std::ranges::copy(stamp_, &block.bytes[at]);
+  for (size_t at = 0; at < kBlockSize; at += kSectorSize) std::memcpy(&block.bytes[at], stamp_.data(), kStampSize);
 }
 
 absl::Status WalFile::Append(ByteView bytes) {
@@ -340,7 +340,7 @@ absl::Status WalFile::Append(ByteView bytes) {
     }
     const size_t sector = size_ % kBytesPerBlock / kBytesPerSector, used = size_ % kBytesPerSector;
     const ByteView piece = bytes.first(std::min(bytes.size(), kBytesPerSector - used));
-    std::ranges::copy(piece, &blocks_.back().bytes[sector * kSectorSize + kStampSize + used]);
+    std::copy_n(piece.data(), piece.size(), &blocks_.back().bytes[sector * kSectorSize + kStampSize + used]);
     size_ += piece.size();
     bytes = bytes.subspan(piece.size());
   }

@@ -23,8 +23,8 @@ target_link_options(hitless_preload PRIVATE LINKER:--version-script=${CMAKE_CURR
 
 file(GLOB replay_sources CONFIGURE_DEPENDS replay/*.cc)
 add_library(hitless_replay STATIC ${replay_sources})
-target_include_directories(hitless_replay PUBLIC .)
-target_link_libraries(hitless_replay PUBLIC hitless_base)
+target_include_directories(hitless_replay PUBLIC . ../client/include)
+target_link_libraries(hitless_replay PUBLIC hitless_base absl::strings)
 
 pkg_check_modules(exec REQUIRED IMPORTED_TARGET libelf libseccomp)
 file(GLOB fence_sources CONFIGURE_DEPENDS fence/*.cc)

@@ -95,10 +95,10 @@ Replay::Verdict Replay::OnWritten(ByteView payload, uint32_t payload_protocol, u
 
 Replay::Verdict Replay::OnAnnouncement(const Move& move, Letter letter) {
   if (move.reassures) return quiet_ && !peer_doubts_ ? Verdict::kSwallow : Verdict::kPass;
-  std::erase_if(news_, [&](const auto& each) { return each.first == move.keys; });
+  std::erase_if(news_, [&](const auto& each) { return each.keys == move.keys; });
   if (!quiet_ || IsRan(protocol_)) return Verdict::kPass;
   const auto told = std::ranges::find(told_, move.keys, &Announced::keys);
-  if (told == told_.end() || told->state != move.state) news_.emplace_back(move.keys, std::move(letter));
+  if (told == told_.end() || told->state != move.state) news_.push_back({move.keys, std::move(letter)});
   return Verdict::kSwallow;
 }
 

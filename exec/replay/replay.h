@@ -16,6 +16,7 @@ class Replay {
     kChanged,  // It serves other areas or identities than the peer was told. The message is swallowed all the same.
   };
 
+  Replay() = default;  // to be decoded
   explicit Replay(const Transcript& transcript);
 
   // What the program is to read now.
@@ -39,6 +40,14 @@ class Replay {
   bool has_yet_to_unset() const { return std::ranges::count(left_, Move::Effect::kUnset, &Step::effect) != 0; }
   bool done() const { return left_.empty(); }
   bool has_due() const { return !due_.empty(); }
+  // It will neither give, swallow nor change another message.
+  bool is_spent() const { return done() && !quiet_ && due_.empty() && news_.empty() && asked_again_.empty(); }
+
+  // The proxy stores it, so that a takeover does not interrupt it.
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.protocol_, self.left_, self.awaits_answer_, self.introduction_, self.quiet_, self.is_of_relay_,
+          self.peer_doubts_, self.told_, self.news_, self.due_, self.watchdog_answer_, self.asked_again_);
+  }
 
  private:
   // The peer goes on using the routing contexts that it was given, so a registration is replayed with those named in
@@ -47,6 +56,17 @@ class Replay {
   struct Pending : Step {
     std::optional<Bytes> as_asked;
     bool registers = false;
+
+    static void Fields(auto& self, auto&& visit) {
+      Step::Fields(self, visit);
+      visit(self.as_asked, self.registers);
+    }
+  };
+  struct News {
+    std::vector<uint32_t> keys;
+    Letter letter;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.keys, self.letter); }
   };
 
   bool HasYetToUnset(uint8_t topic, uint32_t key) const;
@@ -57,15 +77,15 @@ class Replay {
   Verdict OnAnswer(const Move& move);
   Verdict OnWatchdog(ByteView request);
 
-  Protocol protocol_;
+  Protocol protocol_ = Protocol::kNone;
   std::vector<Pending> left_;
   bool awaits_answer_ = false;  // to the first of them
-  uint32_t introduction_;
+  uint32_t introduction_ = 0;
   bool quiet_ = true;
   bool is_of_relay_ = false;
-  bool peer_doubts_;                                            // that some destination is within reach
-  std::vector<Announced> told_;                                 // to the peer, by a predecessor
-  std::vector<std::pair<std::vector<uint32_t>, Letter>> news_;  // the last for each set of keys, as they were written
+  bool peer_doubts_ = false;     // that some destination is within reach
+  std::vector<Announced> told_;  // to the peer, by a predecessor
+  std::vector<News> news_;       // the last for each set of keys, as they were written
   std::vector<Letter> due_;
   std::optional<Letter> watchdog_answer_;  // for the first watchdog after a capabilities request that was replayed
   std::vector<Bytes> asked_again_;         // by the program, while the peer's answer to its predecessor was on the way

@@ -50,9 +50,12 @@ bool Reset::Admits(Bytes& payload, uint16_t stream, uint64_t tsn) {
 
 bool Reset::AdmitsThoughIgnored(const UeConnection& connection, uint16_t stream) {
   const Bytes id(connection.nodes_id.begin(), connection.nodes_id.end());
-  if (connection.role == UeConnection::Role::kOpens) opened_.insert(id);
-  if (connection.role == UeConnection::Role::kEnds) return opened_.erase(id) != 0;
-  if (opened_.contains(id)) return true;
+  const auto place = std::ranges::lower_bound(opened_, id);
+  const bool is_open = place != opened_.end() && *place == id;
+  if (connection.role == UeConnection::Role::kOpens && !is_open) opened_.insert(place, id);
+  if (connection.role == UeConnection::Role::kEnds && is_open) opened_.erase(place);
+  if (is_open || connection.role == UeConnection::Role::kOpens) return true;
+  if (connection.role == UeConnection::Role::kEnds) return false;
   if (connection.role == UeConnection::Role::kComplains) return false;  // It may be about a release of ours.
   if (std::optional<Bytes> release = ReleaseOf(protocol_, connection))
     due_.push_back({*std::move(release), PayloadProtocolOfRan(protocol_), stream});

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "replay/ran.h"
 #include "replay/transcript.h"
 
@@ -18,6 +16,12 @@ namespace hitless::exec {
 // and each other one is released when the node next uses it.
 class Reset {
  public:
+  // 3GPP names no time. This is longer than a takeover, and well within the 15 s after which a UE tries again.
+  static constexpr Duration kAcknowledgedWithin = 3s;
+  // What waits for an acknowledgement takes room in the receive window, through which that must come.
+  static constexpr size_t kMostWaiting = 1024;
+
+  Reset() = default;  // to be decoded
   // The transcript is the association's, as it was inherited.
   Reset(Protocol protocol, const Transcript& transcript);
 
@@ -32,22 +36,30 @@ class Reset {
   void TakeForIgnored() { stage_ = Stage::kIgnored; }
 
   bool is_awaited() const { return stage_ == Stage::kAwaited; }
+  bool is_done() const { return stage_ == Stage::kDone; }
+  bool has_due() const { return !due_.empty(); }
   // The program is the radio node. It must not learn that it is set up while the Reset could still end a new UE's
   // connection.
   bool is_from_node() const { return is_from_node_; }
 
+  // The proxy stores it, so that a takeover does not interrupt it.
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.protocol_, self.is_from_node_, self.stage_, self.owed_, self.last_acknowledgement_, self.void_through_,
+          self.opened_, self.due_);
+  }
+
  private:
-  enum class Stage { kAwaited, kIgnored, kDone };
+  enum class Stage : uint8_t { kAwaited, kIgnored, kDone };
 
   bool AdmitsThoughIgnored(const UeConnection& connection, uint16_t stream);
 
-  Protocol protocol_;
-  bool is_from_node_;
+  Protocol protocol_ = Protocol::kNone;
+  bool is_from_node_ = false;
   Stage stage_ = Stage::kAwaited;
-  uint32_t owed_;                  // acknowledgements: those for the predecessors' Resets, and then ours
-  uint64_t last_acknowledgement_;  // of those, by its TSN
+  uint32_t owed_ = 0;                  // acknowledgements: those for the predecessors' Resets, and then ours
+  uint64_t last_acknowledgement_ = 0;  // of those, by its TSN
   uint64_t void_through_ = UINT64_MAX;
-  std::set<Bytes> opened_;  // while it is ignored: the node's identifiers
+  std::vector<Bytes> opened_;  // while it is ignored: the node's identifiers, sorted
   std::vector<Letter> due_;
 };
 

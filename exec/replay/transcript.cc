@@ -60,6 +60,11 @@ Bytes Transcript::Save() const {
   return saved;
 }
 
+bool Transcript::HasSession() const {
+  const auto is_being_opened = [](const Step& step) { return step.effect == Move::Effect::kOpen && !step.answered; };
+  return std::ranges::any_of(steps_, &Step::answered) && std::ranges::none_of(steps_, is_being_opened);
+}
+
 bool Transcript::TakeMarksOf(const Transcript& other) {
   const std::pair before(link_, dialled_);
   link_ = other.link_;

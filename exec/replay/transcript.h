@@ -110,6 +110,7 @@ class Transcript {
   Protocol protocol() const { return protocol_; }
   const std::vector<Step>& steps() const { return steps_; }
   bool opens_session() const { return std::ranges::count(steps_, Move::Effect::kOpen, &Step::effect) != 0; }
+  bool HasSession() const;  // One is open, and is not being opened anew.
   // The steps have outgrown a checkpoint, so nothing can be replayed until the session begins again.
   bool overflowed() const { return overflowed_; }
   // `send` has accepted writes that the gateway has had no room for, so no other program may go on with the stream.

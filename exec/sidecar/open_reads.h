@@ -7,7 +7,7 @@
 
 #include "base/codec.h"
 #include "base/time.h"
-#include "sidecar/contract.h"
+#include "replay/contract.h"
 
 namespace hitless::exec {
 

@@ -3,20 +3,6 @@
 #include "sidecar/context.h"
 
 namespace hitless::exec {
-namespace {
-
-// 3GPP names no time. This is longer than a takeover, and well within the 15 s after which a UE tries again.
-constexpr Duration kAcknowledgedWithin = 3s;
-// What waits for an acknowledgement takes room in the receive window, through which that must come.
-constexpr size_t kMostWaiting = 1024;
-
-bool HasSession(const Transcript& transcript) {
-  const auto is_being_opened = [](const Step& step) { return step.effect == Move::Effect::kOpen && !step.answered; };
-  return std::ranges::any_of(transcript.steps(), &Step::answered) &&
-         std::ranges::none_of(transcript.steps(), is_being_opened);
-}
-
-}  // namespace
 
 // A Reset ends the UE connections, and a replay has the opening. Neither makes up for another message, such as a
 // warning.
@@ -31,7 +17,7 @@ bool Resets::Inherit(Association& association) {
   if (policy == OnSuccession::kKeep) return true;
   const Transcript& transcript = association.transcript;
   const Protocol protocol = transcript.protocol();
-  if (IsRan(protocol) && (HasSession(transcript) || transcript.overflowed()))
+  if (IsRan(protocol) && (transcript.HasSession() || transcript.overflowed()))
     association.reset.emplace(protocol, transcript);
   association.is_unidentified = protocol == Protocol::kNone;
   if (policy == OnSuccession::kReset && (protocol != Protocol::kUnreplayable || context_.settings.replay)) return true;
@@ -47,7 +33,7 @@ void Resets::Begin(Association& association) {
   if (!association.reset || association.is_ending() || !context_.succession.is_owner()) return;
   ++context_.counters.resets_sent;
   SendDue(association);
-  awaited_.emplace(association.shared_from_this(), context_.now + kAcknowledgedWithin);
+  awaited_.emplace(association.shared_from_this(), context_.now + Reset::kAcknowledgedWithin);
 }
 
 void Resets::SendDue(Association& association) {
@@ -80,7 +66,7 @@ void Resets::Identify(Association& association, const client::Message& message) 
 }
 
 bool Resets::Admits(const Association& association) const {
-  if (!association.reset || association.is_ending() || association.waiting.size() > kMostWaiting) return true;
+  if (!association.reset || association.is_ending() || association.waiting.size() > Reset::kMostWaiting) return true;
   const auto* const message = association.waiting.front().As<client::Message>();
   return !message || !association.reset->IsUndecided(message->payload);
 }
@@ -112,7 +98,7 @@ void Resets::Tick() {
     if (association->down) {
       context_.replays.Resume(*association);
     } else if (is_held_up || context_.now < deadline) {
-      awaited_.emplace(association, is_held_up ? context_.now + kAcknowledgedWithin : deadline);
+      awaited_.emplace(association, is_held_up ? context_.now + Reset::kAcknowledgedWithin : deadline);
     } else {
       OnOverdue(*association);
     }

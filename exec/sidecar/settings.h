@@ -4,8 +4,8 @@
 
 #include "base/time.h"
 #include "hitless/types.h"
+#include "replay/contract.h"
 #include "replay/protocol.h"
-#include "sidecar/contract.h"
 
 namespace hitless::exec {
 

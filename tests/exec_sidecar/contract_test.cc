@@ -1,4 +1,4 @@
-#include "sidecar/contract.h"
+#include "replay/contract.h"
 
 #include <gtest/gtest.h>
 

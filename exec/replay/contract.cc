@@ -1,4 +1,4 @@
-#include "sidecar/contract.h"
+#include "replay/contract.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>

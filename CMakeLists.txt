@@ -9,6 +9,7 @@ include(cmake/Targets.cmake)
 add_subdirectory(src)
 add_subdirectory(client)
 add_subdirectory(exec)
+add_subdirectory(proxy)
 add_subdirectory(examples)
 include(cmake/Install.cmake)
 

@@ -44,6 +44,10 @@ struct BlockNotes {
   RingSize ring;
   Bytes lacks_receipt;  // a bit for each message
   uint32_t mark = kMark;
+  // A proxy passes its messages on to several programs, which end one by one. In place of those bits it names the
+  // association on which each message went, and later those associations whose programs have died.
+  std::vector<uint64_t> readers;
+  std::vector<uint64_t> lost_readers;
 
   void NoteNoReceipt(size_t message) {
     lacks_receipt.resize(message / 8 + 1);
@@ -53,8 +57,8 @@ struct BlockNotes {
     return message / 8 < lacks_receipt.size() && (lacks_receipt[message / 8] >> message % 8 & 1) != 0;
   }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.reads, self.without_receipt, self.ring.bytes, self.mark, self.run, self.ring.seconds,
-          self.lacks_receipt);
+    visit(self.reads, self.without_receipt, self.ring.bytes, self.mark, self.run, self.ring.seconds, self.lacks_receipt,
+          Appended(self.readers), Appended(self.lost_readers));
   }
 };
 

@@ -1,7 +1,7 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(hitless-sim ${sources})
 target_include_directories(hitless-sim PRIVATE .)
-target_link_libraries(hitless-sim PRIVATE hitless_node hitless_client_core CLI11::CLI11)
+target_link_libraries(hitless-sim PRIVATE hitless_node hitless_proxy CLI11::CLI11)
 set_source_files_properties(main.cc PROPERTIES COMPILE_OPTIONS -O0)
 
 # Calls to OutputGate::Hold and Barrier::Hold pass through site/defects.cc, which can plant a way round them.
@@ -72,6 +72,9 @@ add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --see
 add_test(NAME sim.keeps_the_table_of_a_relay COMMAND hitless-sim --class relays --seeds 150 --reach
          "application: resumed with a table" "application: told of another's change" "application: table in a spool"
          "application: send on another's association")
+add_test(NAME sim.proxies_through_faults COMMAND hitless-sim --class proxy --seeds 200 --reach
+         "proxy: request repeated" "proxy: opening replayed" "proxy: Reset acknowledged" "proxy: message set aside"
+         "proxy: unread message found among the copies" "proxy: close passed on" "proxy: handshake refused")
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)
 add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops --seeds 300 --reach
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")

@@ -17,7 +17,7 @@ void GiveUpAwaitedMachines(Site& site) {
 
 void ExportLateSpools(Site& site) {
   Machine* const primary = site.primary();
-  if (primary == nullptr) return;
+  if (primary == nullptr || site.circumstances.is_proxied) return;
   SpoolFolder& folder = primary->disk.spools;
   for (const spool::Status& status : primary->gateway()->status().spools) {
     if (!status.is_late || !folder.files.contains(spool::FileName(status.id))) continue;

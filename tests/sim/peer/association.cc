@@ -132,8 +132,10 @@ void PeerAssociation::Shutdown() {
   if (open()) state_ = State::kShutdownPending;
 }
 
-void PeerAssociation::Abort() {
-  Send(ActivePath(paths_, profile_), {{ChunkType::kAbort}});
+void PeerAssociation::Abort(bool says_why) {
+  constexpr uint16_t kUserInitiatedAbort = 12;
+  const Bytes cause = says_why ? Writer{}.Tlv(kUserInitiatedAbort, {}).bytes : Bytes();
+  Send(ActivePath(paths_, profile_), {{ChunkType::kAbort, 0, cause}});
   ending_ = Ending::kByChoice;
 }
 

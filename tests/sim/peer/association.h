@@ -32,9 +32,10 @@ class PeerAssociation {
   Instant Service();
 
   void Queue(const Letter& letter) { sender_.Queue(letter); }
+  void Queue(uint32_t letter, const Arrival& message) { sender_.Queue(letter, message); }
   void SetReading(bool reading);
   void Shutdown();
-  void Abort();
+  void Abort(bool says_why = false);
 
   const Terms& terms() const { return terms_; }
   bool open() const { return state_ == State::kEstablished; }

@@ -7,21 +7,30 @@
 
 namespace hitless::sim {
 
+// Whatever the peers' network carries packets to.
+class Remote {
+ public:
+  virtual ~Remote() = default;
+  virtual const PeerProfile& profile() const = 0;
+  virtual void OnPacket(const IpAddress& from, ByteView bytes) = 0;
+};
+
 // An SCTP endpoint that keeps one association with the gateway: the handshake (RFC 9260, 5), and packets that
 // belong to no association (8.4). It dials again whenever the association ends, unless it is one that listens.
-class Peer {
+class Peer final : public Remote {
  public:
   Peer(Run& run, Witness& witness, PeerProfile profile, std::vector<IpAddress> gateway, uint16_t gateway_port,
        PeerAssociation::Transmit transmit);
 
-  void OnPacket(const IpAddress& from, ByteView bytes);
+  void OnPacket(const IpAddress& from, ByteView bytes) override;
 
   // Does `action` to the association, if there is one.
   void Act(const std::function<void(PeerAssociation&)>& action);
   // Forgets the association without a word.
   void Restart();
 
-  const PeerProfile& profile() const { return profile_; }
+  bool HasOffered(const Packet& echo) const { return offers_.contains(Reader(echo.chunks.front().value).U32()); }
+  const PeerProfile& profile() const override { return profile_; }
   const PeerAssociation* association() const { return association_.get(); }
   Conversation conversation() const { return conversation_; }
 

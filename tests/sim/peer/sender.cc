@@ -7,18 +7,22 @@ PeerSender::PeerSender(Run& run, Witness& witness, const PeerProfile& profile, s
     : run_(run), witness_(witness), profile_(profile), paths_(paths), cumulative_(first - 1), window_(window) {}
 
 void PeerSender::Queue(const Letter& letter) {
-  const Bytes payload = letter.Payload();
-  const uint16_t sequence = letter.unordered ? 0 : next_sequence_[letter.stream]++;
+  Queue(letter.number, {letter.Payload(), letter.protocol(), letter.stream, letter.unordered});
+}
+
+void PeerSender::Queue(uint32_t letter, const Arrival& message) {
+  const auto& [payload, protocol, stream, unordered] = message;
+  const uint16_t sequence = unordered ? 0 : next_sequence_[stream]++;
   for (size_t offset = 0; offset < payload.size(); offset += profile_.fragment_size) {
     const size_t size = std::min(profile_.fragment_size, payload.size() - offset);
     const uint8_t flags = (offset == 0 ? kFirstFragment : 0) | (offset + size == payload.size() ? kLastFragment : 0) |
-                          (letter.unordered ? kUnordered : 0);
+                          (unordered ? kUnordered : 0);
     Writer writer;
     writer.bytes.reserve(12 + size);
-    writer.U32((cumulative_ + (fragments_.size() + 1)).value).U16(letter.stream).U16(sequence).U32(letter.protocol());
-    Append(writer.bytes, ByteView(payload).subspan(offset, size));
-    fragments_.push_back({.chunk = {ChunkType::kData, flags, std::move(writer.bytes)}, .letter = letter.number});
-    ++unacknowledged_[letter.number];
+    writer.U32((cumulative_ + (fragments_.size() + 1)).value).U16(stream).U16(sequence).U32(protocol);
+    Append(writer.bytes, payload.subspan(offset, size));
+    fragments_.push_back({.chunk = {ChunkType::kData, flags, std::move(writer.bytes)}, .letter = letter});
+    ++unacknowledged_[letter];
   }
 }
 

@@ -25,6 +25,7 @@ class PeerSender {
              uint32_t window);
 
   void Queue(const Letter& letter);
+  void Queue(uint32_t letter, const Arrival& message);
   void OnSack(ByteView value);
   void OnCumulativeAck(PeerTsn cumulative);
 

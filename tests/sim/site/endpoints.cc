@@ -16,7 +16,7 @@ Endpoints::Endpoints(Program& program, Place place, const std::vector<Machine*>&
 
 void Endpoints::Dial(size_t endpoint) {
   const size_t attempt = ++endpoints_[endpoint].attempt;
-  Machine* const machine = &side_addresses_.OwnerOf(kSides[endpoint], Wire::kManagement);
+  Machine* const machine = &side_addresses_.OwnerOf(sides_[endpoint], Wire::kManagement);
   const Path path{machine->place == place_ ? Wire::kLoopback : wire_, place_, machine->place};
   run_.After(3 * fabric_.Latency(path.wire), [=, this] {
     if (program_.alive() && endpoints_[endpoint].attempt == attempt) Connect(endpoint, *machine, path);
@@ -26,7 +26,7 @@ void Endpoints::Dial(size_t endpoint) {
 void Endpoints::Connect(size_t endpoint, Machine& machine, const Path& path) {
   const size_t attempt = endpoints_[endpoint].attempt;
   const auto on_closed = [=, this] { Tell(endpoint, attempt, [=, this] { core_->OnClosed(run_.now(), endpoint); }); };
-  if (!machine.Has(kSides[endpoint]) || !fabric_.Connects(path) || !fabric_.Connects(path.reversed())) {
+  if (!machine.Has(sides_[endpoint]) || !fabric_.Connects(path) || !fabric_.Connects(path.reversed())) {
     return run_.After(3s, on_closed);
   }
   Gateway* gateway = machine.gateway();

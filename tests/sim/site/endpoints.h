@@ -14,6 +14,7 @@ class Endpoints final : public client::Transport {
  public:
   Endpoints(Program& program, Place place, const std::vector<Machine*>& machines, Wire wire = Wire::kManagement);
   void Serve(client::Core& core) { core_ = &core; }
+  void PutFirst(Side side) { sides_ = {side, Other(side)}; }
 
   void Dial(size_t endpoint) override;
   void Write(size_t endpoint, ByteView bytes) override;
@@ -35,7 +36,8 @@ class Endpoints final : public client::Transport {
   Fabric& fabric_;
   const SideAddresses& side_addresses_;
   Place place_;
-  Wire wire_;  // to other places
+  Wire wire_;                                      // to other places
+  std::array<Side, 2> sides_{Side::kA, Side::kB};  // by endpoint
   client::Core* core_ = nullptr;
   std::vector<Endpoint> endpoints_;
 };

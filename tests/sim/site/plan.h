@@ -42,6 +42,7 @@ enum class Class : uint8_t {
   kUnasked,    // drawn as kVerdicts, but no operator asks for a trial; only on request
   kGuards,     // drawn as kVerdicts, with faults that other applications or a lax check could hide; only on request
   kPutBack,    // drawn as kRollback, with an arbiter that is put back whoever runs; only on request
+  kProxy,      // drawn as kSingle, kNoisy or kMultiple, with a proxy for the application; only on request
 };
 
 // What the application now and then writes to a link of 1 MB/s. A message has about 2.8 KB.
@@ -83,6 +84,8 @@ struct Plan {
   Duration disk_latency{};
 
   std::vector<PeerProfile> peers;
+  std::vector<PeerProfile> callers;  // of a proxy, in place of those
+  std::vector<PeerProfile> backends;
   Correspondence correspondence;
   Duration between_bursts{};
   Duration between_upsets{};  // closes, restarts and readers that stop; zero for none

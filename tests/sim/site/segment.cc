@@ -19,7 +19,7 @@ bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* 
   const auto stops = [&](const Cut& cut) {
     if (cut.spares_up_to > 0 && size <= cut.spares_up_to) return false;
     if (cut.spares_percent > 0 && (!peer || run_.dice.Percent(cut.spares_percent))) return false;
-    const auto is_named = [&](const Peer* each) { return peer && each->profile().port == peer->port; };
+    const auto is_named = [&](const Remote* each) { return peer && each->profile().port == peer->port; };
     return (inbound ? cut.inbound : cut.outbound) && cut.side.value_or(machine.side()) == machine.side() &&
            cut.network.value_or(network) == network && (cut.peers.empty() || std::ranges::any_of(cut.peers, is_named));
   };
@@ -41,7 +41,7 @@ void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packe
       : run_.Count("wall: stopped a packet from a peer");
 }
 
-void Segment::ToPeer(Peer& peer, const IpAddress& from, const Bytes& bytes) {
+void Segment::ToPeer(Remote& peer, const IpAddress& from, const Bytes& bytes) {
   const PeerProfile& profile = peer.profile();
   if (walls_[profile.port].LetsIn(profile.wall, from)) return peer.OnPacket(from, bytes);
   run_.Count("wall: stopped a packet to a peer");
@@ -82,13 +82,13 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   // The sockets can send from any service address, but only a probe is meant to.
   if (!machine.holds_addresses[Index(SideOf(route.local))] && !sctp::IsLoneHeartbeat(datagram))
     return run_.Count("kernel: source address not held");
-  const auto has_address = [&](const Peer* peer) {
+  const auto has_address = [&](const Remote* peer) {
     const auto& addresses = peer->profile().addresses;
     return std::find(addresses.begin(), addresses.end(), route.remote) != addresses.end();
   };
   const uint16_t port = Reader(datagram.packet.subspan(2)).U16();
-  auto found =
-      std::ranges::find_if(peers_, [&](const Peer* peer) { return has_address(peer) && peer->profile().port == port; });
+  auto found = std::ranges::find_if(
+      peers_, [&](const Remote* peer) { return has_address(peer) && peer->profile().port == port; });
   if (found == peers_.end()) found = std::ranges::find_if(peers_, has_address);  // An idle peer is probed at port 9.
   run_.Require(found != peers_.end(), "a packet went to {}, which is no peer", route.remote.ToString());
   const bool over_udp = (*found)->profile().over_udp;

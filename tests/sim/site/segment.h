@@ -14,7 +14,7 @@ class Segment {
   Segment(Run& run, Fabric& fabric, Signaling signaling) : run_(run), fabric_(fabric), signaling_(signaling) {}
 
   void Attach(Machine& machine) { machines_.push_back(&machine); }
-  void Attach(Peer& peer) { peers_.push_back(&peer); }
+  void Attach(Remote& peer) { peers_.push_back(&peer); }
 
   void FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet);
   void FromMachine(Machine& machine, const sctp::Datagram& datagram);
@@ -31,7 +31,7 @@ class Segment {
   struct Cut {
     std::optional<Side> side;
     std::optional<size_t> network;
-    std::vector<const Peer*> peers;
+    std::vector<const Remote*> peers;
     bool inbound = true;
     bool outbound = true;
     // One that only half cuts lets neighbour discovery through.
@@ -52,7 +52,7 @@ class Segment {
   bool Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound, size_t size = 0) const;
   bool Answers(const Machine& machine, Side addresses, size_t network) const;
   void Deliver(const PeerProfile& peer, const IpAddress& to, const Packet& packet);
-  void ToPeer(Peer& peer, const IpAddress& from, const Bytes& bytes);
+  void ToPeer(Remote& peer, const IpAddress& from, const Bytes& bytes);
   void ToMate(Machine& from, const sctp::Datagram& datagram);
   Machine* Resolve(Side addresses, size_t network);
   bool LosesFirst(const Packet& packet);
@@ -61,7 +61,7 @@ class Segment {
   Fabric& fabric_;
   const Signaling signaling_;
   std::vector<Machine*> machines_;
-  std::vector<Peer*> peers_;
+  std::vector<Remote*> peers_;
   std::map<uint16_t, PeersWall> walls_;  // by the peer's port
   std::list<Cut> cuts_;
   std::array<std::array<Neighbour, kMostNetworks>, 2> neighbours_;  // by Side

@@ -10,6 +10,7 @@ enum class Style : uint8_t {
   kCommitter,  // remote, with commits and checkpoints
   kTwins,      // one instance on each machine
   kWorkers,    // one on each machine and one elsewhere, which share the associations
+  kProxy,      // the gateways' own, before a pool of backends
 };
 
 }  // namespace hitless::sim

@@ -1,0 +1,92 @@
+#pragma once
+
+#include "core/core.h"
+
+namespace hitless::proxy {
+
+using client::Association;
+
+// What an entry of the application's table is. It is the first byte of the key, and the values are stored.
+enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed };
+
+// The next commit, and the requests that follow it.
+//
+// All that the proxy decides goes into one commit with the events that caused it, so a successor goes on from a state
+// that is whole. A connect or a close cannot be part of a commit. Each therefore follows the commit that calls for it,
+// and a successor makes it again.
+class Batch {
+ public:
+  explicit Batch(client::Core& core) : core_(core) {}
+
+  // One more message, and a few entries, still fit a batch that is not full.
+  bool is_full() const;
+  // After false, the core gives a Writable event.
+  bool HasRoom(Association association) { return core_.HasRoom(association); }
+
+  void Send(Association to, client::Message message, uint64_t context);
+  void Consume(Association association, uint64_t through) { progress_.push_back({association, through}); }
+  void ConsumeAnswers() { has_answers_ = true; }
+  void Put(Kind kind, const auto& key, const auto& value) {
+    value_.clear();
+    Encoder{value_}(value);
+    Change(KeyOf(kind, key), value_);
+  }
+  void Delete(Kind kind, const auto& key) { Change(KeyOf(kind, key), std::nullopt); }
+  void SetCheckpoint(const auto& checkpoint) { Encoder{checkpoint_.emplace()}(checkpoint); }
+  void Order(sctp::Order order) { requests_.emplace_back(std::move(order)); }
+  void Close(Association association, bool aborts) { requests_.emplace_back(Closing{association, aborts}); }
+
+  // After kQueueFull, call it again before anything is added. After any other failure the ownership is of no more use.
+  client::Result Commit();
+  bool is_empty() const;
+  client::Ticket last_commit() const { return last_commit_; }
+  bool IsAccepted(client::Ticket ticket) const { return core_.Acceptance(ticket) == client::Status::kOk; }
+  // Whether the first commit with at least that ticket has been made, and is accepted. Ask again until it is.
+  bool HasAcceptedCommitFrom(client::Ticket ticket) const { return accepted_commit_ >= ticket; }
+  // Whether the peer has confirmed all that was committed for it. Ask again until it has.
+  bool IsConfirmed(Association association);
+
+ private:
+  struct Closing {
+    Association association = 0;
+    bool aborts = false;
+  };
+
+  ByteView KeyOf(Kind kind, const auto& key) {
+    key_.clear();
+    Encoder{key_}(kind, key);
+    return key_;
+  }
+  void Change(ByteView key, std::optional<ByteView> value);
+  bool has_commit() const;
+
+  client::Core& core_;
+  std::vector<client::Progress> progress_;
+  std::vector<client::Outgoing> sends_;
+  std::vector<client::Event> sent_;  // It holds their payloads.
+  size_t bytes_ = 0;
+  client::Entries changes_;
+  size_t change_count_ = 0;
+  std::optional<Bytes> checkpoint_;
+  bool has_answers_ = false;
+  std::deque<std::variant<sctp::Order, Closing>> requests_;
+  client::Ticket last_commit_ = 0;
+  client::Ticket awaited_commit_ = 0;
+  client::Ticket accepted_commit_ = 0;
+  Bytes key_;
+  Bytes value_;
+};
+
+// How much of the table messages may take. While it is spent, those that need a place wait in the mailbox.
+struct TableBudget {
+  static constexpr size_t kOverhead = 256;  // of an entry
+
+  size_t limit = 256 * kMiB;
+  size_t used = 0;
+
+  bool has_room() const { return used < limit; }
+  void Take(size_t bytes) { used += bytes + kOverhead; }
+  void Give(size_t bytes) { used -= bytes + kOverhead; }
+};
+
+}  // namespace hitless::proxy

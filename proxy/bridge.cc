@@ -1,0 +1,358 @@
+#include "proxy/bridge.h"
+
+#include "replay/contract.h"
+
+namespace hitless::proxy {
+namespace {
+
+using exec::Contract;
+using exec::Ending;
+using exec::Party;
+
+constexpr Duration kOldestRepeat = 30s;  // as under `hitless exec`
+// The request may be what has killed the backend, and must not go round the whole pool.
+constexpr uint8_t kMostTimesGiven = 2;
+
+// A backend may take fewer streams than the peer uses. Stream 0 is special in most protocols, so it stays alone.
+uint16_t StreamWithin(uint16_t stream, uint16_t streams) {
+  if (stream < streams) return stream;
+  return streams < 2 ? 0 : 1 + (stream - 1) % (streams - 1);
+}
+
+client::Message MessageOf(exec::Letter letter) {
+  return {.payload = std::move(letter.payload), .stream = letter.stream, .payload_protocol = letter.payload_protocol};
+}
+
+}  // namespace
+
+mailbox::AsideItem ItemFor(const Caller& caller, std::string name, mailbox::AsideItem::Reason reason, int64_t time,
+                           client::Message message) {
+  return {.name = std::move(name),
+          .reason = reason,
+          .time = time,
+          .peer_address = caller.address(),
+          .peer_port = caller.port,
+          .local_port = caller.local_port,
+          .stream = message.stream,
+          .payload_protocol = message.payload_protocol,
+          .unordered = message.unordered,
+          .payload = std::move(message.payload)};
+}
+
+std::string NameOfSend(const client::SendFailed& failed) { return fmt::format("send-{:016x}", failed.name); }
+
+Bridge::Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port) : Bridge(shared) {
+  caller_ = caller;
+  source_port_ = source_port;
+  peer_streams_ = peer.inbound_streams;
+  peer_.id = peer.association;
+  peer_.streams = peer.outbound_streams;
+  seeking_since_ = shared.now;
+  Save();
+}
+
+// Every timer begins anew.
+std::unique_ptr<Bridge> Bridge::Load(Shared& shared, ByteView stored) {
+  std::unique_ptr<Bridge> bridge(new Bridge(shared));
+  if (!DecodeFields(stored, *bridge)) return nullptr;
+  bridge->transcript_ = exec::Transcript::Restore(bridge->saved_transcript_);
+  bridge->seeking_since_ = bridge->backend_.opened_at = shared.now;
+  for (Leg* const leg : {&bridge->peer_, &bridge->backend_}) {
+    if (leg->end) leg->ended_at = shared.now;
+  }
+  if (!bridge->backend_name_.empty()) {
+    bridge->chosen_ = &shared.backends.Named(bridge->backend_name_);
+    ++bridge->chosen_->peers;
+  }
+  bridge->SetMoving(bridge->replay_ && !bridge->replay_->done());
+  return bridge;
+}
+
+void Bridge::LoadOwed(Owed::Item item) {
+  item.since = shared_.now;
+  owed_.Load(std::move(item));
+}
+
+void Bridge::Save() {
+  is_changed_ = false;
+  saved_transcript_ = transcript_.Save();
+  shared_.batch.Put(Kind::kBridge, peer_.id, *this);
+}
+
+bool Bridge::IsPast(Instant deadline) {
+  if (shared_.now < deadline) WakeAt(deadline);
+  return shared_.now >= deadline;
+}
+
+bool Bridge::Lacks(bool has_room) {
+  constexpr Duration kLookAgain = 50ms;
+  if (!has_room) WakeAt(shared_.now + kLookAgain);
+  return !has_room;
+}
+
+void Bridge::OnEvent(Association leg_id, client::Event event) {
+  Leg& leg = leg_id == peer_.id ? peer_ : backend_;
+  if (const auto* const message = event.As<client::Message>()) {
+    if (&leg == &peer_) NoteArrival(*message);
+    if (&leg == &backend_ && chosen_) chosen_->heard_at = shared_.now;
+  } else if (event.As<client::Down>()) {
+    leg.ended_at = shared_.now;
+    if (&leg == &backend_) SetMoving(true);
+  }
+  leg.waiting.push_back(std::move(event));
+}
+
+// The acknowledgement of a Reset decides on the messages that wait ahead of it.
+void Bridge::NoteArrival(const client::Message& message) {
+  if (tags_ == 0) {
+    tags_ = uint64_t{message.name.local_tag} << 32 | message.name.peer_tag;
+    is_changed_ = true;
+  }
+  is_changed_ |= transcript_.OnArrival(message.payload, message.name.tsn);
+  if (!reset_ || reset_->is_done()) return;
+  reset_->OnArrival(message.payload, message.name.tsn);
+  is_changed_ = true;
+}
+
+Instant Bridge::Step(bool has_port) {
+  wake_at_ = kNever;
+  Drain(backend_, &Bridge::FromBackend);
+  if (backend_.consumed != 0) shared_.batch.Consume(backend_.id, std::exchange(backend_.consumed, 0));
+  if (backend_.is_finished()) OnBackendGone(JudgeEnd());
+  backend_.id == 0 ? SeekBackend(has_port) : WatchBackend();
+  if (replay_ || reset_) StepReplay();
+  if (!owed_.empty()) ExpireOwed();
+  GiveOwed();
+  Drain(peer_, &Bridge::FromPeer);
+  if (peer_.consumed != 0) shared_.batch.Consume(peer_.id, std::exchange(peer_.consumed, 0));
+  CloseLegs();
+  if (is_over()) {
+    SetBackend(nullptr);
+    SetMoving(false);
+    shared_.batch.Delete(Kind::kBridge, peer_.id);
+  } else if (is_changed_) {
+    Save();
+  }
+  return wake_at_;
+}
+
+// A busy leg gets only so much of one batch.
+void Bridge::Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&)) {
+  constexpr size_t kMostInOneStep = 256;
+  for (size_t count = 0; !leg.waiting.empty(); ++count) {
+    if (count == kMostInOneStep || shared_.batch.is_full()) return WakeAt(shared_.now);
+    client::Event& event = leg.waiting.front();
+    if (auto* const message = std::get_if<client::Message>(&event.what)) {
+      if ((this->*pass)(*message) == Flow::kWaits) return;
+    } else if (auto* const failed = std::get_if<client::SendFailed>(&event.what)) {
+      if (OnReturned(leg, *failed) == Flow::kWaits) return;
+    } else if (const auto* const down = event.As<client::Down>()) {
+      leg.end = {down->reason, down->abort_cause};
+      is_changed_ = true;
+    }
+    leg.consumed = event.sequence;
+    leg.waiting.pop_front();
+  }
+}
+
+exec::Protocol Bridge::ProtocolOf(const client::Message& message) const {
+  if (message.payload_protocol == 0 && transcript_.protocol() != exec::Protocol::kNone) return transcript_.protocol();
+  const uint16_t backends_port = chosen_ ? chosen_->record.settings.port : 0;
+  return exec::Recognize(message.payload, message.payload_protocol, caller_.local_port, backends_port);
+}
+
+void Bridge::Observe(Party from, const client::Message& message) {
+  is_changed_ |=
+      transcript_.Observe(ProtocolOf(message), from, message.payload, message.payload_protocol, message.stream);
+  is_changed_ |= !std::exchange(is_used_, true);
+}
+
+bool Bridge::is_ready() const {
+  return backend_.is_up() && leaving_ == Leaving::kNo && ending_ == Ending::kNone && (!replay_ || released_at_);
+}
+
+bool Bridge::has_no_backend() const { return ending_ != Ending::kNone && backend_.id == 0; }
+
+Bridge::Flow Bridge::FromPeer(client::Message& message) {
+  if (ending_ != Ending::kNone) return List(message, NameOf(message.name.tsn), Reason::kUnread);
+  if (!is_ready() || has_owed_to_give() || AwaitsReset(message.payload)) return Flow::kWaits;
+  if (!shared_.batch.HasRoom(backend_.id) || Lacks(shared_.budget.has_room() && shared_.copies.has_room()))
+    return Flow::kWaits;
+  if (reset_) {
+    is_changed_ |= !reset_->is_done();
+    if (!reset_->Admits(message.payload, message.stream, message.name.tsn)) {
+      if (reset_->has_due()) WakeAt(shared_.now);
+      if (exec::Classify(ProtocolOf(message), message.payload).kind == exec::Move::Kind::kResetAcknowledge)
+        return Flow::kPassed;
+      ++shared_.counters.messages_voided;
+      KeepCopy(message, 0);
+      return Flow::kPassed;
+    }
+  }
+  if (replay_) {
+    replay_->OnArriving(message.payload);
+    is_changed_ = true;
+  }
+  Observe(Party::kPeer, message);
+  ToBackend(std::move(message), 0);
+  return Flow::kPassed;
+}
+
+bool Bridge::AwaitsReset(ByteView payload) {
+  if (!reset_ || !reset_->IsUndecided(payload)) return false;
+  return peer_.is_up() && peer_.waiting.size() <= exec::Reset::kMostWaiting;
+}
+
+// `times` says how many backends may have had it before.
+void Bridge::ToBackend(client::Message message, uint8_t times) {
+  const exec::Protocol protocol = ProtocolOf(message);
+  Contract::Terms terms = Contract{}.TermsOfRead(protocol, 0, message.payload, 0);
+  // A peer whose watchdog goes unanswered takes the link for dead.
+  const bool is_watchdog = protocol == exec::Protocol::kDiameter && exec::IsWatchdogRequest(message.payload);
+  if (terms.at_rest == Contract::AtRest::kStaysOpen || is_watchdog) {
+    owed_.Put({peer_.id, message, std::move(terms.key), backend_.id, static_cast<uint8_t>(times + 1),
+               terms.may_repeat || is_watchdog, shared_.now});
+    WakeAt(shared_.now + kOldestRepeat);
+  } else if (terms.at_rest == Contract::AtRest::kInDoubt) {
+    KeepCopy(message, backend_.id);
+  }
+  if (times > 0 && !is_watchdog) {
+    exec::MarkAsRepeated(message.payload);
+    ++shared_.counters.requests_repeated;
+  }
+  ++shared_.counters.to_backends;
+  const Label label{.tsn = message.name.tsn, .source_port = source_port_};
+  if (message.stream >= backend_.streams) is_changed_ |= !std::exchange(backend_.merges_streams, true);
+  message.stream = StreamWithin(message.stream, backend_.streams);
+  shared_.batch.Send(backend_.id, std::move(message), std::bit_cast<uint64_t>(label));
+}
+
+void Bridge::KeepCopy(const client::Message& message, Association reader) {
+  if (address_text_.empty()) address_text_ = caller_.address();
+  shared_.copies.Add({.lineage = shared_.lineage,
+                      .tags = tags_,
+                      .tsn = message.name.tsn,
+                      .peer_address = AsBytes(address_text_),
+                      .peer_port = caller_.port,
+                      .local_port = caller_.local_port,
+                      .stream = message.stream,
+                      .payload_protocol = message.payload_protocol,
+                      .unordered = message.unordered,
+                      .payload = message.payload},
+                     reader, shared_.time);
+}
+
+Bridge::Flow Bridge::FromBackend(client::Message& message) {
+  const bool reaches_peer = peer_.is_up() && ending_ == Ending::kNone;
+  if (reaches_peer ? !shared_.batch.HasRoom(peer_.id) : Lacks(shared_.listing.has_room())) return Flow::kWaits;
+  if (hides_restart_) exec::SetWatchdogsOriginState(message.payload, transcript_.origin_state());
+  if (replay_) {
+    using enum exec::Replay::Verdict;
+    is_changed_ = true;
+    const exec::Replay::Verdict verdict = replay_->OnWritten(message.payload, message.payload_protocol, message.stream);
+    const bool keeps_state = shared_.settings.on_move == OnMove::kKeep;
+    if (verdict == kFailed) GiveUp("its new backend has rejected the opening exchange");
+    if (verdict == kChanged && !keeps_state)
+      GiveUp("its new backend serves other identities or areas than it was told");
+    if (verdict != kPass) return Flow::kPassed;
+  }
+  if (!owed_.empty()) owed_.OnReceipt(Contract{}.KeyOfWrite(ProtocolOf(message), 0, message.payload));
+  const client::MessageName name = message.name;
+  if (!reaches_peer) {
+    const uint64_t tags = uint64_t{name.local_tag} << 32 | name.peer_tag;
+    return List(message, mailbox::NameOfMessage(name.lineage, tags, name.tsn), Reason::kUnsent);
+  }
+  if (reset_) SendOwnToPeer(reset_->TakeDue());  // The Reset must go ahead of all that the new backend writes.
+  ++shared_.counters.to_peers;
+  ToPeer(std::move(message), name.tsn);
+  return Flow::kPassed;
+}
+
+void Bridge::ToPeer(client::Message message, uint64_t tsn) {
+  Observe(Party::kProgram, message);
+  const Label label{.tsn = tsn, .is_to_peer = 1, .source_port = source_port_};
+  message.stream = StreamWithin(message.stream, peer_.streams);
+  shared_.batch.Send(peer_.id, std::move(message), std::bit_cast<uint64_t>(label));
+}
+
+void Bridge::SendOwnToPeer(std::vector<exec::Letter> letters) {
+  is_changed_ |= !letters.empty();
+  for (exec::Letter& letter : letters) ToPeer(MessageOf(std::move(letter)), 0);
+}
+
+Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
+  const uint64_t tsn = std::bit_cast<Label>(failed.context).tsn;
+  client::Message& message = failed.message;
+  if (tsn == 0) return Flow::kPassed;
+  if (&leg == &peer_) return List(message, NameOfSend(failed), Reason::kUnsent);
+
+  const bool is_unsent = failed.outcome == client::SendOutcome::kNeverSent;
+  if (owed_.contains(tsn)) {
+    if (!is_unsent) return Flow::kPassed;
+    Owed::Item item = owed_.Take(tsn);
+    item.times -= item.times > 0 ? 1 : 0;
+    owed_.Put(std::move(item));
+    return Flow::kPassed;
+  }
+  // A replay has what concerns only the link, and a Reset ends what concerns a UE.
+  const exec::Protocol protocol = ProtocolOf(message);
+  const bool is_about_ue =
+      exec::IsRan(protocol) && exec::UeConnectionOf(protocol, message.payload).role != exec::UeConnection::Role::kNone;
+  if (is_about_ue && shared_.settings.on_move != OnMove::kKeep && shared_.settings.retain_for > 0s) {
+    KeepCopy(message, backend_.id);
+    shared_.copies.NoteLost(backend_.id);
+    return Flow::kPassed;
+  }
+  if (Contract{}.TermsOfRead(protocol, 0, message.payload, 0).at_rest == Contract::AtRest::kFinished)
+    return Flow::kPassed;
+  // One that has lost its stream could be overtaken on the next backend.
+  if (!is_unsent || is_about_ue || backend_.merges_streams)
+    return List(message, NameOf(tsn), is_unsent ? Reason::kUnread : Reason::kInDoubt);
+  if (Lacks(shared_.budget.has_room())) return Flow::kWaits;
+  message.name.tsn = tsn;
+  owed_.Put({.peer = peer_.id, .message = std::move(message), .leg = backend_.id, .since = shared_.now});
+  return Flow::kPassed;
+}
+
+Bridge::Flow Bridge::List(client::Message& message, std::string name, Reason reason) {
+  if (Lacks(shared_.listing.has_room())) return Flow::kWaits;
+  // Both ends begin their link anew, so its upkeep is of no more use.
+  if (Contract{}.TermsOfRead(ProtocolOf(message), 0, message.payload, 0).at_rest == Contract::AtRest::kFinished)
+    return Flow::kPassed;
+  ++shared_.counters.messages_set_aside;
+  shared_.listing.Add(ItemFor(caller_, std::move(name), reason, shared_.time, std::move(message)));
+  return Flow::kPassed;
+}
+
+// What the last backend owed goes to the next ahead of newer messages, or else on the list.
+void Bridge::GiveOwed() {
+  if (!owed_from_ || (!is_ready() && !has_no_backend())) return;
+  while (const Owed::Item* const next = owed_.From(*owed_from_)) {
+    const uint64_t tsn = next->message.name.tsn;
+    if (next->leg != backend_.id) {
+      const bool is_given = is_ready() && (next->times == 0 || (next->may_repeat && next->times < kMostTimesGiven));
+      if (shared_.batch.is_full()) return WakeAt(shared_.now);
+      if (is_given ? !shared_.batch.HasRoom(backend_.id) : Lacks(shared_.listing.has_room())) return;
+      Owed::Item item = owed_.Take(tsn);
+      if (is_given) {
+        ToBackend(std::move(item.message), item.times);
+      } else {
+        List(item.message, NameOf(tsn), item.times == 0 ? Reason::kUnread : Reason::kUnanswered);
+      }
+    }
+    owed_from_ = tsn + 1;
+  }
+  owed_from_.reset();
+}
+
+// A request that has long had no answer will get none. From then on it is like any message without a receipt.
+void Bridge::ExpireOwed() {
+  if (!backend_.is_up()) return;
+  for (const Owed::Item* oldest = owed_.From(0); oldest && oldest->leg == backend_.id; oldest = owed_.From(0)) {
+    if (!IsPast(oldest->since + kOldestRepeat)) return;
+    if (shared_.batch.is_full()) return WakeAt(shared_.now);
+    KeepCopy(owed_.Take(oldest->message.name.tsn).message, backend_.id);
+  }
+}
+
+}  // namespace hitless::proxy

@@ -1,0 +1,197 @@
+#pragma once
+
+#include "proxy/backends.h"
+#include "proxy/copies.h"
+#include "proxy/listing.h"
+#include "proxy/owed.h"
+#include "proxy/source_ports.h"
+#include "replay/replay.h"
+#include "replay/reset.h"
+
+namespace hitless::proxy {
+
+// The context of a send. It says whose message that was if it comes back, even after its bridge has gone.
+struct Label {
+  uint64_t tsn : 47 = 0;  // zero if the proxy has written it
+  uint64_t is_to_peer : 1 = 0;
+  uint64_t source_port : 16 = 0;
+};
+
+mailbox::AsideItem ItemFor(const Caller& caller, std::string name, mailbox::AsideItem::Reason reason, int64_t time,
+                           client::Message message);
+std::string NameOfSend(const client::SendFailed& failed);
+
+// Joins one peer's association to one with a backend. Each of the two is a *leg*.
+//
+// A message is consumed in the commit that sends it on. One that has no room on the other leg stays in the mailbox,
+// which closes its own leg's window and no other.
+//
+// The leg to the backend may be replaced, which is a *move*. The new backend is replayed the peer's opening exchange,
+// and is then given what the last one still owed.
+//
+// bridge.cc passes the messages on. bridge_legs.cc opens, judges, replaces and closes the legs.
+class Bridge {
+ public:
+  // What all the bridges of a pool share.
+  struct Shared {
+    const PoolSettings& settings;
+    const Instant& now;
+    const int64_t& time;  // in seconds since 1970
+    uint64_t lineage;
+    Random& random;
+    EventLog& log;
+    Counters& counters;
+    Batch& batch;
+    TableBudget& budget;
+    Backends& backends;
+    SourcePorts& source_ports;
+    Listing& listing;
+    Copies& copies;
+    size_t moving = 0;  // bridges that have lost one backend, and are not ready on the next
+  };
+
+  Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port);
+  static std::unique_ptr<Bridge> Load(Shared& shared, ByteView stored);
+  void LoadOwed(Owed::Item item);
+
+  void OnEvent(Association leg, client::Event event);
+  // Returns false unless that is the leg which it wants.
+  bool Adopt(const client::Up& up);
+  void OnFailedDial(client::Answer answer);
+
+  // Does what it can in this batch, and returns when it wants the next step though no event comes. It dials only if it
+  // `has_port`: the peer's last bridge may still need that.
+  Instant Step(bool has_port);
+  // The peer has come back, and waits for the source port.
+  void Hurry();
+
+  Association peer() const { return peer_.id; }
+  Association backend_leg() const { return backend_.id; }
+  uint16_t source_port() const { return source_port_; }
+  uint64_t dial() const { return dial_; }
+  size_t open_requests() const { return owed_.size(); }
+  bool is_held_up() const { return !peer_.waiting.empty() || !backend_.waiting.empty() || has_owed_to_give(); }
+  bool is_over() const;
+
+ private:
+  using Reason = mailbox::AsideItem::Reason;
+
+  struct End {
+    client::CloseReason reason = client::CloseReason::kShutdown;
+    uint16_t abort_cause = 0;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.reason, self.abort_cause); }
+  };
+  struct Leg {
+    Association id = 0;
+    uint16_t streams = 0;         // outbound
+    bool merges_streams = false;  // A message has had to take another.
+    std::optional<End> end;       // once its Down is consumed
+
+    std::deque<client::Event> waiting;
+    uint64_t consumed = 0;            // in this step, through that event
+    std::optional<Instant> ended_at;  // once its Down has come
+    Instant opened_at;
+    exec::Ending closed_by = exec::Ending::kNone;  // that this instance has asked for
+
+    bool is_up() const { return id != 0 && !ended_at; }
+    bool is_finished() const { return end && waiting.empty(); }
+    static void Fields(auto& self, auto&& visit) { visit(self.id, self.streams, self.merges_streams, self.end); }
+  };
+  // Why we end the leg to the backend, though the peer stays. The values are stored.
+  enum class Leaving : uint8_t { kNo, kAsked, kDead };
+  // Why that leg has ended.
+  enum class Fate : uint8_t { kUndecided, kClosed, kLeft, kLost };
+  enum class Flow : uint8_t { kPassed, kWaits };
+
+  explicit Bridge(Shared& shared) : shared_(shared), owed_(shared.batch, shared.budget) {}
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.caller_, self.source_port_, self.tags_, self.peer_streams_, self.peer_, self.backend_,
+          self.backend_name_, self.leaving_, self.ending_, self.is_used_, self.moves_, self.hides_restart_,
+          self.saved_transcript_, self.replay_, self.reset_);
+  }
+  void Save();
+  void WakeAt(Instant at) { wake_at_ = std::min(wake_at_, at); }
+  bool IsPast(Instant deadline);  // If not, it wakes then.
+  bool Lacks(bool has_room);      // If it does, it wakes soon.
+
+  void Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&));
+  Flow FromPeer(client::Message& message);
+  Flow FromBackend(client::Message& message);
+  Flow OnReturned(const Leg& leg, client::SendFailed& failed);
+  bool AwaitsReset(ByteView payload);
+  void ToBackend(client::Message message, uint8_t times);
+  void ToPeer(client::Message message, uint64_t tsn);
+  void SendOwnToPeer(std::vector<exec::Letter> letters);
+  void Observe(exec::Party from, const client::Message& message);
+  void NoteArrival(const client::Message& message);
+  exec::Protocol ProtocolOf(const client::Message& message) const;
+  void KeepCopy(const client::Message& message, Association reader);
+  Flow List(client::Message& message, std::string name, Reason reason);
+  void GiveOwed();
+  void ExpireOwed();
+  bool has_owed_to_give() const { return !owed_.empty() && owed_from_.has_value(); }
+  bool is_ready() const;  // for the peer's messages
+  bool has_no_backend() const;
+  std::string NameOf(uint64_t tsn) const { return mailbox::NameOfMessage(shared_.lineage, tags_, tsn); }
+
+  void SeekBackend(bool has_port);
+  void Dial();
+  void SetBackend(Backend* backend);
+  void WatchBackend();
+  void StepReplay();
+  Fate JudgeEnd();
+  void OnBackendGone(Fate fate);
+  const char* WhyNoMove() const;
+  void Move();
+  void SetMoving(bool is_moving);
+  void GiveUp(std::string_view why);
+  void CloseLegs();
+  bool IsFlushed(const Leg& leg);
+  void Close(Leg& leg, exec::Ending ending);
+
+  friend class hitless::Decoder;
+  template <typename>
+  friend class hitless::FieldWalker;
+
+  Shared& shared_;
+
+  // These are in the table.
+  Caller caller_;
+  uint16_t source_port_ = 0;
+  uint64_t tags_ = 0;          // which name the peer's messages
+  uint16_t peer_streams_ = 0;  // inbound
+  Leg peer_;
+  Leg backend_;
+  std::string backend_name_;  // It is chosen before its leg is dialled.
+  Leaving leaving_ = Leaving::kNo;
+  exec::Ending ending_ = exec::Ending::kNone;  // of whichever legs are left
+  bool is_used_ = false;                       // A message has passed.
+  uint8_t moves_ = 0;                          // for deaths in quick succession
+  bool hides_restart_ = false;
+  Bytes saved_transcript_;
+  std::optional<exec::Replay> replay_;
+  std::optional<exec::Reset> reset_;
+  Owed owed_;
+
+  exec::Transcript transcript_;
+  std::string address_text_;
+  bool is_changed_ = false;
+  Backend* chosen_ = nullptr;
+  uint64_t dial_ = 0;  // its context, while it is under way
+  Instant dial_at_ = kLongAgo;
+  uint8_t ports_in_use_ = 0;  // So many dials in a row were told that.
+  Instant seeking_since_;     // a backend that is ready
+  std::optional<Instant> none_since_;
+  std::optional<Instant> replayed_at_;
+  std::optional<Instant> released_at_;  // for the peer's messages, after a replay
+  std::optional<Instant> reset_sent_at_;
+  std::optional<Instant> leaving_since_;
+  std::optional<Instant> hurried_at_;
+  std::optional<client::Ticket> last_sends_in_;  // before an abort: the first commit from that ticket on
+  std::optional<uint64_t> owed_from_ = 0;        // the TSN from which some may not be on the present leg
+  bool is_moving_ = false;
+  Instant wake_at_ = kNever;
+};
+
+}  // namespace hitless::proxy

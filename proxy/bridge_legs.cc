@@ -1,0 +1,282 @@
+// How a bridge opens, judges, replaces and closes its legs.
+#include "proxy/bridge.h"
+
+namespace hitless::proxy {
+namespace {
+
+// A killed process closes its sockets one by one, and sends that were on their way come back behind the Down.
+constexpr Duration kEndSettlesWithin = 100ms;
+// A check's association that has ended this shortly before a leg is taken to have ended with it.
+constexpr Duration kSameDeathWithin = 1s;
+// A backend that is alive has this long for its last answers, since it can send nothing after our SHUTDOWN.
+constexpr Duration kLastAnswersWithin = 1s;
+// A backend that routes between its peers needs them all, before their data comes.
+constexpr Duration kOthersFollowWithin = 1s;
+constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
+// A peer whose backends keep dying may be the cause.
+constexpr uint8_t kMostMovesInARow = 3;
+constexpr Duration kMoveHasHeldAfter = 10s;
+constexpr size_t kLargestReset = 256 * kKiB;
+
+}  // namespace
+
+void Bridge::SetBackend(Backend* backend) {
+  if (backend == chosen_) return;
+  if (chosen_) --chosen_->peers;
+  if (backend) ++backend->peers;
+  chosen_ = backend;
+  backend_name_ = backend ? backend->name() : "";
+  dial_ = 0;
+  is_changed_ = true;
+}
+
+void Bridge::SetMoving(bool is_moving) {
+  if (std::exchange(is_moving_, is_moving) != is_moving) is_moving ? ++shared_.moving : --shared_.moving;
+}
+
+// With no backend at all it waits for as long as one may take to restart.
+void Bridge::SeekBackend(bool has_port) {
+  if (ending_ != exec::Ending::kNone) return SetBackend(nullptr);
+  const Duration patience = shared_.settings.dead_after;
+  if (IsPast(seeking_since_ + 4 * patience)) return GiveUp("no backend has taken it");
+  if (!has_port) return;
+  if (!chosen_ || !chosen_->takes_peers()) {
+    SetBackend(nullptr);
+    SetBackend(shared_.backends.Choose(shared_.source_ports.Find(source_port_)->backend));
+  }
+  if (!chosen_) {
+    none_since_ = none_since_.value_or(shared_.now);
+    if (IsPast(*none_since_ + patience)) GiveUp("no backend takes peers");
+    return;
+  }
+  none_since_.reset();
+  if (dial_ == 0 && IsPast(dial_at_)) Dial();
+}
+
+void Bridge::Dial() {
+  const BackendSettings& backend = chosen_->record.settings;
+  dial_ = (shared_.random.Next() << 16 | source_port_) | uint64_t{1} << 63;
+  shared_.batch.Order({.kind = sctp::Order::Kind::kConnect,
+                       .context = dial_,
+                       .local_port = source_port_,
+                       .addresses = backend.addresses,
+                       .port = backend.port,
+                       .tuning = {.outbound_streams = peer_streams_, .inbound_streams = peer_.streams}});
+}
+
+// An earlier leg between the same ports may still be closing.
+void Bridge::OnFailedDial(client::Answer answer) {
+  using enum client::Answer;
+  constexpr Duration kRedialAfter = 100ms;
+  constexpr uint8_t kMostTries = 100;
+  dial_ = 0;
+  dial_at_ = shared_.now + kRedialAfter;
+  if (answer == kRefused || answer == kUnreachable || answer == kNotPermitted) shared_.backends.OnFailedDial(*chosen_);
+  ports_in_use_ = answer == kInUse ? ports_in_use_ + 1 : 0;
+  if (ports_in_use_ < kMostTries) return;
+  shared_.source_ports.Ban(source_port_);
+  GiveUp(fmt::format("another application has the port {}", source_port_));
+}
+
+// A leg is known by its ports and address, since it may be a predecessor's dial that has opened it.
+bool Bridge::Adopt(const client::Up& up) {
+  if (backend_.id != 0 || !chosen_ || ending_ != exec::Ending::kNone) return false;
+  const BackendSettings& backend = chosen_->record.settings;
+  const auto is_its = [&](const IpAddress& each) {
+    return std::ranges::count(up.peer_addresses, each.ToString()) != 0;
+  };
+  if (up.peer_port != backend.port || std::ranges::none_of(backend.addresses, is_its)) return false;
+  backend_.id = up.association;
+  backend_.streams = up.outbound_streams;
+  backend_.opened_at = shared_.now;
+  dial_ = 0;
+  shared_.source_ports.NoteBackend(source_port_, backend_name_);
+  if (!replay_) SetMoving(false);
+  Save();
+  return true;
+}
+
+void Bridge::WatchBackend() {
+  if (!backend_.is_up()) return;
+  const Leaving due = chosen_->died_at > backend_.opened_at                      ? Leaving::kDead
+                      : chosen_->sheds_peers() && ending_ == exec::Ending::kNone ? Leaving::kAsked
+                                                                                 : Leaving::kNo;
+  if (due > leaving_) {
+    leaving_ = due;
+    is_changed_ = true;
+  }
+  if (leaving_ == Leaving::kNo) return;
+  SetMoving(true);
+  leaving_since_ = leaving_since_.value_or(shared_.now);
+  if (leaving_ == Leaving::kDead || IsPast(*leaving_since_ + kLastAnswersWithin + shared_.settings.dead_after)) {
+    Close(backend_, exec::Ending::kAbort);
+  } else if (owed_.empty() || IsPast(*leaving_since_ + kLastAnswersWithin)) {
+    Close(backend_, exec::Ending::kShutdown);
+  }
+}
+
+// A kernel ends the associations of a killed process as if that had closed them. So the backend's check decides: a
+// backend that has kept that association, and still takes a new one, has ended this leg on purpose.
+Bridge::Fate Bridge::JudgeEnd() {
+  using enum client::CloseReason;
+  const Instant settled_at = *backend_.ended_at + kEndSettlesWithin;
+  if (!IsPast(settled_at)) return Fate::kUndecided;
+  const client::CloseReason reason = backend_.end->reason;
+  if (leaving_ == Leaving::kDead) return Fate::kLost;
+  if (leaving_ == Leaving::kAsked) return reason == kShutdown ? Fate::kLeft : Fate::kLost;
+  if (reason == kApplicationAborted || (reason == kShutdown && ending_ != exec::Ending::kNone)) return Fate::kClosed;
+  // An application's abort has a cause (RFC 9260, 9.1). One without is from a stack that has forgotten the association.
+  const bool may_be_meant = reason == kShutdown || (reason == kPeerAborted && backend_.end->abort_cause != 0);
+  if (!may_be_meant || chosen_->check.lost_at() + kSameDeathWithin >= *backend_.ended_at) return Fate::kLost;
+  if (chosen_->check.confirmed_at() >= settled_at) return Fate::kClosed;
+  chosen_->check.Confirm(settled_at);
+  return IsPast(settled_at + 2 * shared_.settings.dead_after) ? Fate::kLost : Fate::kUndecided;
+}
+
+const char* Bridge::WhyNoMove() const {
+  if (moves_ >= kMostMovesInARow) return "one backend after another has failed with it";
+  if (!is_used_) return nullptr;
+  if (shared_.settings.on_move == OnMove::kClose) return "its backend has gone";
+  const auto is_backends = [](const exec::Step& step) {
+    return step.asker == exec::Party::kProgram && step.effect == exec::Move::Effect::kOpen;
+  };
+  const bool has_opening = !transcript_.steps().empty() && std::ranges::none_of(transcript_.steps(), is_backends);
+  const bool needs_none = shared_.settings.on_move == OnMove::kKeep && transcript_.protocol() == exec::Protocol::kNone;
+  if (transcript_.overflowed() || (!has_opening && !needs_none))
+    return "its backend has gone, and it has no opening exchange that can be replayed";
+  return nullptr;
+}
+
+void Bridge::OnBackendGone(Fate fate) {
+  if (fate == Fate::kUndecided) return;
+  // An abort also discards what its own program has not read.
+  if (fate == Fate::kLost || backend_.end->reason == client::CloseReason::kPeerAborted)
+    shared_.copies.NoteLost(backend_.id);
+  const bool has_held = shared_.now >= backend_.opened_at + kMoveHasHeldAfter;
+  moves_ = (has_held ? 0 : moves_) + (fate == Fate::kLost ? 1 : 0);
+  if (fate == Fate::kClosed && ending_ == exec::Ending::kNone)
+    ending_ = backend_.end->reason == client::CloseReason::kShutdown ? exec::Ending::kShutdown : exec::Ending::kAbort;
+  backend_ = {};
+  leaving_ = Leaving::kNo;
+  leaving_since_.reset();
+  last_sends_in_.reset();
+  owed_from_ = 0;
+  SetBackend(nullptr);
+  if (ending_ != exec::Ending::kNone) return;
+  const char* const objection = WhyNoMove();
+  objection ? GiveUp(objection) : Move();
+}
+
+void Bridge::Move() {
+  ++shared_.counters.peers_moved;
+  SetMoving(true);
+  seeking_since_ = shared_.now;
+  replayed_at_ = released_at_ = reset_sent_at_ = std::nullopt;
+  if (transcript_.steps().empty()) return;
+  replay_.emplace(transcript_);
+  if (!exec::IsRan(transcript_.protocol()) || shared_.settings.on_move == OnMove::kKeep || !transcript_.HasSession())
+    return;
+  reset_.emplace(transcript_.protocol(), transcript_);
+  for (const client::Event& event : peer_.waiting) {
+    if (const auto* const message = event.As<client::Message>()) NoteArrival(*message);
+  }
+}
+
+void Bridge::StepReplay() {
+  if (!backend_.is_up() || leaving_ != Leaving::kNo || ending_ != exec::Ending::kNone) return;
+  if (replay_ && replay_->has_due() && shared_.batch.HasRoom(backend_.id)) {
+    for (exec::Letter& letter : replay_->TakeDue()) {
+      const auto stream = std::min<uint16_t>(letter.stream, backend_.streams - 1);
+      shared_.batch.Send(backend_.id, {0, std::move(letter.payload), stream, letter.payload_protocol}, 0);
+    }
+    is_changed_ = true;
+  }
+  if (replay_ && !released_at_ && (!replay_->done() || replay_->has_due())) {
+    if (IsPast(backend_.opened_at + 2 * shared_.settings.dead_after))
+      GiveUp("its new backend has not answered the opening exchange");
+    return;
+  }
+  SetMoving(false);
+  const bool has_room = peer_.is_up() && shared_.batch.HasRoom(peer_.id);
+  if (reset_ && has_room) SendOwnToPeer(reset_->TakeDue());
+  if (reset_ && reset_->is_awaited() && !reset_->has_due()) {
+    reset_sent_at_ = reset_sent_at_.value_or(shared_.now);
+    if (IsPast(*reset_sent_at_ + exec::Reset::kAcknowledgedWithin)) {
+      reset_->TakeForIgnored();
+      is_changed_ = true;
+    }
+  }
+  if (reset_ && !reset_->is_done() && EncodedSize(*reset_) > kLargestReset)
+    return GiveUp("it has ignored a Reset, and has too many UEs to be followed");
+  if (!replay_) return;
+
+  replayed_at_ = replayed_at_.value_or(shared_.now);
+  const bool needs_others = transcript_.protocol() == exec::Protocol::kM3ua || replay_->is_of_relay();
+  if (!released_at_ && needs_others && shared_.moving > 0 && !IsPast(*replayed_at_ + kOthersFollowWithin)) return;
+  released_at_ = released_at_.value_or(shared_.now);
+  // A new Origin-State-Id tells a Diameter peer that the sessions are gone. A relay has none.
+  hides_restart_ =
+      transcript_.origin_state() != 0 && (shared_.settings.on_move == OnMove::kKeep || replay_->is_of_relay());
+  if (!IsPast(*released_at_ + kAnnouncementsFollowWithin) || !has_room) return;
+  replay_->EndQuiet();
+  SendOwnToPeer(replay_->TakeNews());
+  if (!replay_->is_spent()) return;
+  replay_.reset();
+  is_changed_ = true;
+}
+
+// The peer learns that its backend is gone, as it would without us.
+void Bridge::GiveUp(std::string_view why) {
+  if (ending_ != exec::Ending::kNone) return;
+  ending_ = exec::Ending::kShutdown;
+  is_changed_ = true;
+  WakeAt(shared_.now);
+  if (!peer_.is_up()) return;
+  ++shared_.counters.peers_closed;
+  shared_.log.Write(Severity::kWarning, "pool_closes_peer",
+                    fmt::format("The pool '{}' shuts down the association with {} port {}: {}.", shared_.settings.name,
+                                caller_.address(), caller_.port, why));
+}
+
+void Bridge::Hurry() { hurried_at_ = hurried_at_.value_or(shared_.now); }
+
+void Bridge::CloseLegs() {
+  using exec::Ending;
+  if (ending_ == Ending::kNone && peer_.is_finished() && !has_owed_to_give() && (!is_moving_ || backend_.id == 0)) {
+    ending_ = peer_.end->reason == client::CloseReason::kShutdown ? Ending::kShutdown : Ending::kAbort;
+    is_changed_ = true;
+  }
+  const bool is_late = hurried_at_ && peer_.ended_at && IsPast(*hurried_at_ + 2 * shared_.settings.dead_after);
+  if (is_late && ending_ != Ending::kAbort) {
+    ending_ = Ending::kAbort;
+    is_changed_ = true;
+    WakeAt(shared_.now);
+  }
+  if (ending_ == Ending::kNone) return;
+  SetMoving(false);
+  for (Leg* const leg : {&peer_, &backend_}) {
+    if (!leg->is_up() || leg->closed_by >= ending_) continue;
+    if (ending_ == Ending::kShutdown || is_late || IsFlushed(*leg)) Close(*leg, ending_);
+  }
+}
+
+// An abort discards what is queued. The end that aborted has seen those messages acknowledged, so they go first.
+bool Bridge::IsFlushed(const Leg& leg) {
+  constexpr Duration kLookAgain = 10ms;
+  WakeAt(shared_.now + kLookAgain);
+  if (!last_sends_in_) {
+    last_sends_in_ = shared_.batch.last_commit() + 1;
+    shared_.batch.ConsumeAnswers();  // so that there is a next commit
+  }
+  return shared_.batch.HasAcceptedCommitFrom(*last_sends_in_) && shared_.batch.IsConfirmed(leg.id);
+}
+
+void Bridge::Close(Leg& leg, exec::Ending ending) {
+  if (leg.closed_by >= ending) return;
+  leg.closed_by = ending;
+  shared_.batch.Close(leg.id, ending == exec::Ending::kAbort);
+}
+
+bool Bridge::is_over() const { return has_no_backend() && peer_.is_finished() && owed_.empty(); }
+
+}  // namespace hitless::proxy

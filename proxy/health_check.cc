@@ -1,0 +1,78 @@
+#include "proxy/health_check.h"
+
+namespace hitless::proxy {
+namespace {
+
+constexpr Duration kBetweenHandshakes = 500ms;
+// Some servers close at once each association that they do not know. That says nothing of their process.
+constexpr Duration kRejectedWithin = 250ms, kAfterRejection = 2s;
+
+}  // namespace
+
+sctp::Tuning TuningOfCheck(Duration dead_after) {
+  constexpr uint16_t kTries = 10;
+  const auto step = static_cast<uint32_t>(dead_after / kTries / 1ms);
+  return {.outbound_streams = 2,
+          .inbound_streams = 2,
+          .path_max_retransmissions = kTries - 1,
+          .association_max_retransmissions = kTries - 1,
+          .init_max_retransmissions = kTries - 1,
+          .rto_initial_ms = step,
+          .rto_min_ms = step,
+          .rto_max_ms = step,
+          .heartbeat_interval_ms = 1};  // RFC 9260, 8.3 adds one RTO to this.
+}
+
+Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration dead_after, Random& random,
+                          Batch& batch) {
+  if (context_ != 0) return kNever;
+  if (now < wanted_at_) return wanted_at_;
+  constexpr uint32_t kPorts = UINT16_MAX + 1 - PoolSettings::kFirstCheckPort;
+  context_ = random.Next() | 1;
+  dialled_at_ = now;
+  wanted_at_ = kNever;
+  batch.Order({.kind = sctp::Order::Kind::kConnect,
+               .context = context_,
+               .local_port = static_cast<uint16_t>(PoolSettings::kFirstCheckPort + random.Next() % kPorts),
+               .addresses = backend.addresses,
+               .port = backend.port,
+               .tuning = TuningOfCheck(dead_after)});
+  return kNever;
+}
+
+std::optional<Health> HealthCheck::OnUp(Instant now, Association association, Batch& batch) {
+  context_ = 0;
+  confirmed_at_ = dialled_at_;
+  if (association_ != 0) {
+    batch.Close(association, /*aborts=*/false);
+  } else {
+    association_ = association;
+    opened_at_ = now;
+  }
+  return Health::kHealthy;
+}
+
+std::optional<Health> HealthCheck::OnAnswered(Instant now, client::Answer answer) {
+  using enum client::Answer;
+  context_ = 0;
+  Confirm(std::max(now, dialled_at_ + kBetweenHandshakes));
+  if (answer != kRefused && answer != kUnreachable && answer != kNotPermitted) return std::nullopt;  // It is our own.
+  lost_at_ = now;
+  return answer == kUnreachable ? Health::kSilent : Health::kRefusing;
+}
+
+std::optional<Health> HealthCheck::OnDown(Instant now, const client::Down& down) {
+  association_ = 0;
+  const bool was_brief = std::exchange(was_brief_, now < opened_at_ + kRejectedWithin);
+  const bool is_rejected = was_brief && was_brief_;
+  Confirm(is_rejected ? now + kAfterRejection : now);
+  if (!is_rejected && down.reason != client::CloseReason::kOperatorAborted) lost_at_ = now;
+  return down.reason == client::CloseReason::kPeerUnreachable ? std::optional(Health::kSilent) : std::nullopt;
+}
+
+void HealthCheck::Stop(Batch& batch) {
+  if (association_ != 0) batch.Close(association_, /*aborts=*/false);
+  *this = {};
+}
+
+}  // namespace hitless::proxy

@@ -36,11 +36,12 @@ bool IsInit(const sctp::Datagram& datagram) { return wire::SeemsToBeginWith(wire
 
 }  // namespace
 
-FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process)
+FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process, int threads)
     : store_(store),
       counters_(counters),
       log_(log),
       process_(std::move(process)),
+      threads_(threads),
       all_strangers_(kStrangersRate, kStrangersSlice),
       all_inits_(kInitsRateIfBehind) {}
 
@@ -50,6 +51,22 @@ void FairQueue::Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival
   // Strangers have one slice between them. If newcomers could take it, those that wait would get only what is left.
   const bool others_wait = !flow.account && strangers_bytes_ > 0;
   !others_wait&& MayGo(flow, now, datagram) ? Run(flow, now, datagram, arrival) : Defer(flow, now, datagram, arrival);
+  TellShards(flow, now);
+}
+
+void FairQueue::Collect(Instant now, const std::shared_ptr<sctp::PeerAccount>& debtor) {
+  Flow& flow = FlowOf(debtor);
+  flow.used_at = now;
+  const Duration work = std::exchange(debtor->unpaid_work, {});
+  ChargePeer(flow, now, work, flow.waste.wasteful() ? work : work / threads_);
+  TellShards(flow, now);
+}
+
+// They next take packets in the next turn. If that says no in vain, the first packet that they leave corrects it.
+void FairQueue::TellShards(const Flow& flow, Instant now) const {
+  if (!flow.account) return;
+  const bool is_held_back = flow.waiting || !flow.share.HasSlice(turn_ + 1) || !HasRate(flow, now);
+  if (flow.account->is_held_back != is_held_back) flow.account->is_held_back = is_held_back;  // All shards read it.
 }
 
 void FairQueue::OfferOnce(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
@@ -72,12 +89,13 @@ FairQueue::InitName FairQueue::NameOfInit(const sctp::Datagram& init) {
   return {uint64_t{wire::Load32(init.packet, 0)} << 32 | wire::Load32(init.packet, kChecksumAt), init.route.local};
 }
 
+FairQueue::Flow& FairQueue::FlowOf(const std::shared_ptr<sctp::PeerAccount>& account) {
+  if (const auto known = peers_.find(account.get()); known != peers_.end()) return known->second;
+  return peers_.emplace(account.get(), Flow{.share = Share(kPeerRate), .account = account}).first->second;
+}
+
 FairQueue::Flow& FairQueue::FlowOf(const sctp::Datagram& datagram) {
-  if (const sctp::Tcb* const tcb = sctp::AddresseeOf(store_, datagram)) {
-    const std::shared_ptr<sctp::PeerAccount>& account = tcb->account.account;
-    if (const auto known = peers_.find(account.get()); known != peers_.end()) return known->second;
-    return peers_.emplace(account.get(), Flow{.share = Share(kPeerRate), .account = account}).first->second;
-  }
+  if (const sctp::Tcb* const tcb = sctp::AddresseeOf(store_, datagram)) return FlowOf(tcb->account.account);
   IpAddress source = datagram.route.remote;
   if (strangers_.size() >= kMostSources && !strangers_.contains(source)) source = kAllOtherSources;
   return strangers_.try_emplace(source, Flow{.share = Share(kSourceRate), .source = source}).first->second;
@@ -85,7 +103,7 @@ FairQueue::Flow& FairQueue::FlowOf(const sctp::Datagram& datagram) {
 
 // The only peer has nobody to be fair to.
 bool FairQueue::IsAlone(const Flow& flow) const {
-  return flow.account && flow.account->associations > 0 && store_.accounts().peers_with_associations() == 1;
+  return flow.account && flow.account->associations > 0 && has_one_peer();
 }
 
 bool FairQueue::HasSlice(const Flow& flow) const {
@@ -100,9 +118,14 @@ bool FairQueue::HasRate(const Flow& flow, Instant now) const {
 
 void FairQueue::Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const Duration work = process_(datagram, arrival);
-  if (!IsAlone(flow)) flow.share.Charge(work, turn_, now);
-  if (!flow.account && IsInit(datagram)) all_inits_.Charge(work, turn_, now);
-  if (!flow.account) return all_strangers_.Charge(work, turn_, now);
+  if (flow.account) return ChargePeer(flow, now, work, work);
+  flow.share.Charge(work, turn_, now);
+  if (IsInit(datagram)) all_inits_.Charge(work, turn_, now);
+  all_strangers_.Charge(work, turn_, now);
+}
+
+void FairQueue::ChargePeer(Flow& flow, Instant now, Duration work, Duration weighed) {
+  if (!IsAlone(flow)) flow.share.Charge(weighed, turn_, now);
   flow.waste.Note(work, *flow.account);
   flow.share.set_rate(flow.waste.wasteful() ? kWastersRate : kPeerRate);
 }
@@ -153,6 +176,7 @@ bool FairQueue::ServeOne(Instant now) {
     } else {
       round_.push_back(&flow);
     }
+    TellShards(flow, now);
     return true;
   }
   return false;

@@ -21,6 +21,9 @@ namespace hitless::node {
 // a stranger's, and counts against its source address and against all strangers together. So nobody can use up a
 // peer's share by forging its address.
 //
+// A forked shard takes a peer's packets without asking, unless the account says that the peer is held back. It leaves
+// the work unpaid there, and Collect charges it afterwards.
+//
 // To answer an INIT is to take on a whole handshake. So a stranger's INITs wait behind its other packets, and all INITs
 // together get very little while the node is behind. A peer whose INIT waits has lost nothing, but one that gives up on
 // a waiting cookie ends an association. See journal/handshakes-last.md.
@@ -31,11 +34,15 @@ class FairQueue {
   // Of all strangers together. Most of a handshake's price is paid off the loop, so this too takes it about 1 ms.
   static constexpr Duration kStrangersSlice = 3 * Share::kSlice;
 
-  FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process);
+  // The shards' work is spread over so many `threads`, and weighs so much less than the loop's.
+  FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process, int threads = 1);
 
   void Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
   // For a packet that is worth nothing later. It is dropped if it cannot go at once.
   void OfferOnce(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Collect(Instant now, const std::shared_ptr<sctp::PeerAccount>& debtor);
+  // For each shard, in one fork.
+  Duration peers_slice() const { return has_one_peer() ? Duration::max() : Share::kSlice; }
   // Processes a waiting packet, of each sender in turn. Returns false if none may go now.
   bool ServeOne(Instant now);
   // `congested` says that work is queueing up behind the loop. Returns when a waiting packet may go.
@@ -73,7 +80,9 @@ class FairQueue {
 
   static InitName NameOfInit(const sctp::Datagram& init);
   Flow& FlowOf(const sctp::Datagram& datagram);
+  Flow& FlowOf(const std::shared_ptr<sctp::PeerAccount>& account);
   bool MayGo(const Flow& flow, Instant now, const sctp::Datagram& datagram) const;
+  bool has_one_peer() const { return store_.accounts().peers_with_associations() == 1; }
   bool IsAlone(const Flow& flow) const;
   bool HasSlice(const Flow& flow) const;
   bool HasRate(const Flow& flow, Instant now) const;
@@ -81,6 +90,8 @@ class FairQueue {
   // But for the turn's slices, whether its first waiting packet could go.
   bool IsReady(const Flow& flow, Instant now) const;
   void Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void ChargePeer(Flow& flow, Instant now, Duration work, Duration weighed);
+  void TellShards(const Flow& flow, Instant now) const;
   void Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Report(Flow& flow, Instant now);
   void ForgetIdle(Instant now);
@@ -90,6 +101,7 @@ class FairQueue {
   Counters& counters_;
   EventLog& log_;
   const Process process_;
+  const int threads_;
   absl::node_hash_map<const sctp::PeerAccount*, Flow> peers_;
   absl::node_hash_map<IpAddress, Flow> strangers_;
   Share all_strangers_;

@@ -20,13 +20,37 @@ constexpr Duration kLongCommit = 50ms;
 
 }  // namespace
 
-// With shadowing we hear the heartbeats to the mate's address too, which the mate answers.
 void Ingress::OnPacket(const sctp::Datagram& datagram) {
-  const bool answered = context_.steering.shadows() && sctp::IsLoneHeartbeat(datagram) &&
-                        !egress_.IsOwn(datagram.route.local) && egress_.MateServes() && !egress_.IsMateCutOff();
+  if (const auto arrival = ArrivalOfDirect(datagram)) Receive(datagram, *arrival);
+}
+
+// With shadowing we hear the heartbeats to the mate's address too, which the mate answers.
+std::optional<sctp::Arrival> Ingress::ArrivalOfDirect(const sctp::Datagram& datagram) const {
+  if (!sctp::IsLoneHeartbeat(datagram)) return sctp::Arrival::kDirect;
+  if (context_.steering.shadows() && !egress_.IsOwn(datagram.route.local) && egress_.MateServes() &&
+      !egress_.IsMateCutOff()) {
+    return sctp::Arrival::kAnsweredByStandby;
+  }
   // The peer would take the pause for the round trip, and be as slow to resend whatever it loses next.
-  if (!answered && context_.ReadsWhatWaited() && sctp::IsLoneHeartbeat(datagram)) return;
-  Receive(datagram, answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kDirect);
+  return context_.ReadsWhatWaited() ? std::nullopt : std::optional(sctp::Arrival::kDirect);
+}
+
+bool Ingress::TakesBatch(const sctp::SortedPackets& packets) const {
+  return engine_.deals() && queued_.empty() && wants_input() && !keep_alive_.is_active() &&
+         packets.bytes() <= sctp::DealtPackets::kMostBytes;
+}
+
+void Ingress::OnBatch(std::unique_ptr<sctp::SortedPackets> packets) {
+  received_at_ = context_.watch.awake();
+  sctp::SortedPackets::ForEach(packets->unusual(), [&](size_t index) {
+    const auto arrival = ArrivalOfDirect(packets->datagrams()[index]);
+    arrival ? packets->SetArrival(index, *arrival) : packets->Drop(index);
+    context_.counters.heartbeats_answered_by_mate += arrival == sctp::Arrival::kAnsweredByStandby;
+  });
+  const size_t bytes = packets->bytes();
+  MakeRoomToDeal(bytes);
+  engine_.Deal(std::move(packets));
+  NoteBytes(bytes);
 }
 
 void Ingress::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
@@ -37,9 +61,44 @@ void Ingress::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
     // Its SACK is in the gate, or is yet to be made. Thousands more would only hold up that one.
     if (answer == KeepAlive::Answer::kCookieAck && !wants_input() && sctp::IsStale(store_, datagram)) return;
   }
-  if (queued_.empty() && wants_input()) return shares_.Offer(context_.watch.now(), datagram, arrival);
+  context_.counters.heartbeats_answered_by_mate += arrival == sctp::Arrival::kAnsweredByStandby;
+  queued_.empty() && wants_input() ? Admit(datagram, arrival) : Queue(datagram, arrival);
+}
+
+void Ingress::Admit(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  if (!engine_.deals()) return shares_.Offer(context_.watch.now(), datagram, arrival);
+  MakeRoomToDeal(datagram.packet.size());
+  engine_.Deal(datagram, arrival);
+  NoteBytes(datagram.packet.size());
+}
+
+void Ingress::Queue(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   ++queued_this_turn_;
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
+}
+
+void Ingress::MakeRoomToDeal(size_t bytes) {
+  if (engine_.dealt_packet_bytes() + bytes > sctp::DealtPackets::kMostBytes) engine_.Settle();
+  ProcessLeft();
+}
+
+// They have been given room already. An association that they wake must be flushed, which needs another turn.
+Instant Ingress::ProcessLeft() {
+  if (!engine_.dealt_packets().is_taken) return kNever;
+  const Instant now = context_.watch.now();
+  const sctp::DealtPackets dealt = engine_.CollectPackets();
+  if (dealt.evidence != sctp::Evidence::kNone) context_.peers.OnPacket();
+  for (const auto& debtor : dealt.debtors) shares_.Collect(now, debtor);
+  Instant deadline = kNever;
+  for (const auto& [packets, left] : dealt.batches) {
+    sctp::SortedPackets::ForEach(left, [&, &packets = *packets](size_t index) {
+      const sctp::Datagram& datagram = packets.datagrams()[index];
+      const sctp::Arrival arrival = packets.arrival(index);
+      HasSpentTurn() ? Queue(datagram, arrival) : shares_.Offer(now, datagram, arrival);
+      deadline = now;
+    });
+  }
+  return deadline;
 }
 
 Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
@@ -49,19 +108,27 @@ Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.peers.OnPacket();
   const size_t assembled = held - std::min(held, store_.held_bytes());
   assembled_this_turn_ += assembled;
-  context_.counters.heartbeats_answered_by_mate += arrival == sctp::Arrival::kAnsweredByStandby;
-  context_.load.OnPacketProcessed(datagram.packet.size());
-  unreported_bytes_ += datagram.packet.size() + assembled;
-  if (unreported_bytes_ >= kBytesBetweenReports) {
-    unreported_bytes_ = 0;
-    report_load_();
-  }
+  NoteBytes(datagram.packet.size(), assembled);
   return engine_.work() - work_before;
+}
+
+void Ingress::NoteBytes(size_t read, size_t assembled) {
+  context_.load.OnPacketProcessed(read);
+  unreported_bytes_ += read + assembled;
+  if (unreported_bytes_ < kBytesBetweenReports) return;
+  unreported_bytes_ = 0;
+  report_load_();
+}
+
+uint64_t Ingress::packets_admitted() const {
+  const sctp::DealtPackets& dealt = engine_.dealt_packets();
+  return context_.counters.sctp.packets_received + (dealt.is_taken ? 0 : dealt.count);
 }
 
 void Ingress::OnRelayed(const link::Relay& relay) {
   // A peer stays on a path for as long as some of its packets get through.
   if (context_.mate.stutters() && HasOtherWay(relay.datagram)) return;
+  if (engine_.deals()) return Receive(relay.datagram, ArrivalOf(relay));
   Encoder{relayed_}(relay);
   if (++relayed_count_ == sctp::kLookAhead) ReceiveRelayed();
 }
@@ -72,6 +139,15 @@ bool Ingress::HasOtherWay(const sctp::Datagram& relayed) const {
          context_.verdict.ReachesAllPeers(context_.config.pair.side);
 }
 
+sctp::Arrival Ingress::ArrivalOf(const link::Relay& relay) const {
+  if (relay.answered) return sctp::Arrival::kAnsweredByStandby;
+  if (relay.late) return sctp::Arrival::kReplayed;
+  // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
+  const bool may_have_heard =
+      context_.steering.shadows() && !context_.peers.IsSilent(context_.config.pair.side, relay.datagram.route.remote);
+  return may_have_heard ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
+}
+
 void Ingress::ReceiveRelayed() {
   absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
   absl::InlinedVector<sctp::Arrival, sctp::kLookAhead> arrivals;
@@ -79,13 +155,7 @@ void Ingress::ReceiveRelayed() {
     link::Relay relay;
     decoder(relay);
     datagrams.push_back(relay.datagram);
-    // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
-    const bool may_have_heard =
-        context_.steering.shadows() && !context_.peers.IsSilent(context_.config.pair.side, relay.datagram.route.remote);
-    const auto relayed = may_have_heard ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
-    arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby
-                       : relay.late   ? sctp::Arrival::kReplayed
-                                      : relayed);
+    arrivals.push_back(ArrivalOf(relay));
   }
   engine_.Expect(datagrams);
   for (size_t i = 0; i < datagrams.size(); ++i) Receive(datagrams[i], arrivals[i]);
@@ -94,21 +164,23 @@ void Ingress::ReceiveRelayed() {
 
 Instant Ingress::ProcessQueued() {
   report_load_();
+  engine_.SetPeersSlice(shares_.peers_slice());
+  ProcessLeft();
   ReceiveRelayed();
   // Output leaves at the end of a turn. What a sync has just allowed must not wait for a thousand more packets.
   const bool has_synced = std::exchange(wal_syncs_seen_, context_.wal_syncs) != context_.wal_syncs;
   if (std::exchange(took_queued_, false) && has_synced) return context_.watch.now();
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
-  const uint64_t& processed = context_.counters.sctp.packets_received;
   queued_per_turn_ =
       queued_.empty() ? 0 : std::clamp(2 * queued_per_turn_, kFewestQueuedPacketsPerTurn, kMostQueuedPacketsPerTurn);
-  const uint64_t enough = processed + queued_per_turn_ + std::exchange(queued_this_turn_, 0);
+  const uint64_t enough = packets_admitted() + queued_per_turn_ + std::exchange(queued_this_turn_, 0);
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
-    if (processed >= enough || count == kQueuedPacketsSortedPerTurn) return context_.watch.now();
+    if (packets_admitted() >= enough || count == kQueuedPacketsSortedPerTurn) return context_.watch.now();
     if (count % sctp::kLookAhead == 0) engine_.Expect(queued_.Upcoming());
+    MakeRoomToDeal(UINT16_MAX);  // That may add to the queue, so it must not happen while the entry is in use.
     const PacketQueue::Entry& entry = queued_.front();
     took_queued_ = true;
-    shares_.Offer(context_.watch.now(), {entry.route, entry.packet}, entry.arrival);
+    Admit({entry.route, entry.packet}, entry.arrival);
   }
   return kNever;
 }

@@ -12,6 +12,9 @@ namespace hitless::node {
 
 // Brings the peers' packets to the primary's engine, whether they came directly or through the mate. It holds them
 // back while the primary has no room, and shares each turn among the peers.
+//
+// Under a heavy load it passes whole batches to the shards. The loop then reads only the packets that must wait, and
+// those that the shards leave to it.
 class Ingress {
  public:
   // `report_load` is called whenever packets may have added to what waits to be committed.
@@ -30,9 +33,15 @@ class Ingress {
 
   void OnPacket(const sctp::Datagram& datagram);
   void OnRelayed(const link::Relay& relay);
+  // Whether the batch may go to OnBatch. Otherwise each of its packets must go to OnPacket.
+  bool TakesBatch(const sctp::SortedPackets& packets) const;
+  void OnBatch(std::unique_ptr<sctp::SortedPackets> packets);
+  // There is room, but what has waited here goes first. So further packets are better left with the host.
+  bool is_catching_up() const { return !queued_.empty() && wants_input(); }
 
-  // Each returns a deadline.
+  // Each returns a deadline. The second follows whatever may have forked the shards.
   Instant ProcessQueued();
+  Instant ProcessLeft();
   Instant EndTurn(Duration gate_shut_for);
 
   bool wants_input() const { return context_.load.pace().processes_packets && !HasSpentTurn(); }
@@ -45,13 +54,23 @@ class Ingress {
   std::vector<Offender> offenders() const { return shares_.offenders(); }
 
  private:
+  static constexpr unsigned kShardsPerThread = 2;
+
+  // Nothing for a packet that is to be ignored.
+  std::optional<sctp::Arrival> ArrivalOfDirect(const sctp::Datagram& datagram) const;
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Admit(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Queue(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void MakeRoomToDeal(size_t bytes);
+  void NoteBytes(size_t read, size_t assembled = 0);
+  uint64_t packets_admitted() const;
   // Returns the work that it took.
   Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;
   // Whether the peer could as well have sent it to this machine.
   bool HasOtherWay(const sctp::Datagram& relayed) const;
+  sctp::Arrival ArrivalOf(const link::Relay& relay) const;
   void ReceiveRelayed();
 
   Context& context_;
@@ -63,7 +82,8 @@ class Ingress {
   InputQueue queued_;  // while nobody's packets can be taken
   size_t queued_this_turn_ = 0;
   size_t queued_per_turn_ = 0;  // that are processed, on top of those
-  FairQueue shares_{store_, context_.counters, context_.environment, std::bind_front(&Ingress::Process, this)};
+  FairQueue shares_{store_, context_.counters, context_.environment, std::bind_front(&Ingress::Process, this),
+                    std::max<int>(1, context_.config.shards / kShardsPerThread)};
   Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them
   size_t relayed_count_ = 0;
   uint64_t wal_syncs_seen_ = 0;

@@ -69,6 +69,21 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   }
 }
 
+bool Node::OnPackets(Instant now, std::unique_ptr<sctp::SortedPackets> packets) {
+  context_.watch.Advance(now);
+  if (!primary() || !primary()->ingress().TakesBatch(*packets) || self_test_.may_drive_away()) {
+    for (std::span rest = packets->datagrams(); !rest.empty();
+         rest = rest.subspan(std::min(rest.size(), sctp::kLookAhead)))
+      OnPackets(now, rest.first(std::min(rest.size(), sctp::kLookAhead)));
+    return !primary() || !primary()->ingress().is_catching_up();
+  }
+  sctp::SortedPackets::ForEach(packets->unusual(), [&](size_t index) {
+    if (self_test_.Takes(replica_->associations, packets->datagrams()[index])) packets->Drop(index);
+  });
+  primary()->ingress().OnBatch(std::move(packets));
+  return true;
+}
+
 void Node::OnProtocolUnreachable(Instant now, const sctp::Datagram& quoted) {
   context_.watch.Advance(now);
   if (primary()) primary()->engine().OnProtocolUnreachable(now, quoted);
@@ -326,7 +341,8 @@ Instant Node::Flush() {
   // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
   const Instant input = primary()->ingress().ProcessQueued();
   if (!primary()->engine().deals()) return std::min({input, server_.Flush(now), primary()->FlushEngine()});
-  const Instant deadline = std::min({input, primary()->FlushEngine(), server_.Flush(now)});
+  const Instant deadline =
+      std::min({input, primary()->FlushEngine(), primary()->ingress().ProcessLeft(), server_.Flush(now)});
   if (!primary()->engine().has_dealt()) return deadline;
   primary()->engine().Settle();
   return now;

@@ -46,14 +46,17 @@ void SelfTest::OnRelayed(const sctp::Store& store, const sctp::Datagram& datagra
   if (!answer->from_mates_address) own_route_.OnRelayedAnswer(datagram.route.local);
 }
 
+bool SelfTest::may_drive_away() const {
+  const pair::Verdict& verdict = context_.verdict;
+  return context_.steering.is_plain() && !verdict.ReachesAllPeers(self()) && verdict.ReachesAllPeers(Other(self()));
+}
+
 // A peer stays on a way that drops its large packets for as long as small DATA gets through, and returns to it when a
 // heartbeat does. So the way plays dead. To DATA it does so only until a peer with short timers has left: one with RFC
 // 9260's would take a minute, and may send nothing large at all.
 bool SelfTest::DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const {
   constexpr Duration kDeadToData = 1300ms;  // three timeouts of 400 ms
-  const pair::Verdict& verdict = context_.verdict;
-  if (!context_.steering.is_plain() || verdict.ReachesAllPeers(self()) || !verdict.ReachesAllPeers(Other(self())))
-    return false;
+  if (!may_drive_away()) return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram);
   if (!tcb || !tcb->steering.HasReached(Other(context_.config.pair.side))) return false;
   std::optional<AwakeTime> since;

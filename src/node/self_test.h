@@ -46,6 +46,8 @@ class SelfTest {
 
   // With every packet from the peers' network. Returns whether nobody else is to see it.
   bool Takes(const sctp::Store& store, const sctp::Datagram& datagram);
+  // Otherwise Takes does nothing for a packet of plain DATA and SACKs.
+  bool may_drive_away() const;
   void OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram);
   void OnHeartbeat() { probes_.OnMatesSamples(); }
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.

@@ -46,7 +46,7 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
     return context_.NoteMalformed("a malformed packet", datagram.route);
   }
   Incoming incoming{datagram.route, packet->header, packet->chunks, arrival};
-  if (association_table_.deals() && DealOrSettle(datagram, incoming)) return;
+  if (association_table_.has_dealt_sends()) SettleSendsBefore(incoming);
   const ChunkType first = incoming.chunks.front().type();
   if (first == ChunkType::kInit || first == ChunkType::kCookieEcho) context_.work += work::kSignature;
   if (first == ChunkType::kInit) {
@@ -58,18 +58,14 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   if (first == ChunkType::kShutdownComplete) RetryEarlyInits();
 }
 
-// A packet that the loop reads itself must not overtake what has been dealt to any association that it may change.
-bool Dispatcher::DealOrSettle(const Datagram& datagram, const Incoming& incoming) {
-  const wire::Chunk first = incoming.chunks.front();
-  const bool opens = first.type() == ChunkType::kInit || first.type() == ChunkType::kCookieEcho;
+// A packet must not end an association before the sends that it has accepted.
+void Dispatcher::SettleSendsBefore(const Incoming& incoming) {
+  using enum ChunkType;
+  const ChunkType first = incoming.chunks.front().type();
+  const bool opens = first == kInit || first == kCookieEcho;
   const Tcb* const tcb = opens ? nullptr : FindByTag(incoming);
-  if (tcb && tcb->is_up()) {
-    NoteSender(*tcb, incoming);
-    if (association_table_.Deal(*tcb, datagram, incoming)) return true;
-  }
-  const bool ends = first.type() == ChunkType::kAbort || first.type() == ChunkType::kShutdownComplete;
+  const bool ends = first == kAbort || first == kShutdownComplete;
   if (tcb ? association_table_.MayHaveDealt(tcb->id) : opens || ends) association_table_.Settle();
-  return false;
 }
 
 // RFC 9260, 10: ICMP5, ICMP6 and ICMP8. Anybody can send ICMP, so what it quotes must bear the tag.

@@ -25,8 +25,7 @@ class Dispatcher {
   void RetryEarlyInits();
   void OnUnknownTag(const Incoming& incoming);
   void OnRejected(const Tcb& tcb, const Route& route, const Ending& ending, bool through_mate = false);
-  // Returns whether the packet has been dealt to a shard.
-  bool DealOrSettle(const Datagram& datagram, const Incoming& incoming);
+  void SettleSendsBefore(const Incoming& incoming);
   const Tcb* FindByTag(const Incoming& incoming) const;
   void NoteSender(const Tcb& tcb, const Incoming& incoming);
   void DeliverRest(const Tcb& tcb, const Incoming& incoming);

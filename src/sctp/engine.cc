@@ -51,11 +51,12 @@ Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& record
 Engine::~Engine() = default;
 
 void Engine::Expect(std::span<const Datagram> datagrams) const {
+  if (deals()) return;
   const TcbTable& table = parts_->common.store.table();
   absl::InlinedVector<uint64_t, kLookAhead> keys;
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
-    if (!parts_->association_table.deals()) PrefetchPacket(datagram);
+    PrefetchPacket(datagram);
     const Incoming incoming{datagram.route, wire::CommonHeader::Read(datagram.packet)};
     table.ExpectKey(keys.emplace_back(incoming.identity().key()));
   }
@@ -134,7 +135,18 @@ bool Engine::deals() const { return parts_->association_table.deals(); }
 
 bool Engine::has_dealt() const { return parts_->association_table.has_dealt(); }
 
-size_t Engine::dealt_packet_bytes() const { return parts_->association_table.dealt_packet_bytes(); }
+void Engine::Deal(std::unique_ptr<SortedPackets> packets) { parts_->association_table.Deal(std::move(packets)); }
+
+void Engine::Deal(const Datagram& datagram, Arrival arrival) { parts_->association_table.Deal(datagram, arrival); }
+
+const DealtPackets& Engine::dealt_packets() const { return parts_->association_table.dealt_packets(); }
+
+DealtPackets Engine::CollectPackets() {
+  HITLESS_ASSERT(dealt_packets().is_taken);
+  return std::exchange(parts_->association_table.dealt_packets(), {});
+}
+
+void Engine::SetPeersSlice(Duration slice) { parts_->common.peers_slice = slice; }
 
 void Engine::Settle() {
   parts_->association_table.Settle();

@@ -4,6 +4,7 @@
 
 #include "base/event_log.h"
 #include "sctp/context/status.h"
+#include "sctp/shards/dealt_packets.h"
 #include "sctp/shards/shard_host.h"
 #include "sctp/state/store.h"
 #include "sctp/types/absence.h"
@@ -54,14 +55,21 @@ class Engine {
   // An association's output waits for `linger`, so that more of it shares a packet.
   Instant Flush(Instant now, Duration linger = {});
 
-  // While it deals, OnPacket, Send and the store's RefundUnread only leave their work with the shards, which do it side
-  // by side in the next Flush or Settle. Until then the store does not show it. A turn must not end before one of
-  // those.
+  // While it deals, Deal, Send and the store's RefundUnread only leave their work with the shards, which do it side by
+  // side in the next Flush or Settle. Until then the store does not show it. A turn must not end before one of those.
   // And it must stop dealing before the store is used without it.
   void SetDealing(bool deals);
   bool deals() const;  // never with one shard
   bool has_dealt() const;
-  size_t dealt_packet_bytes() const;
+  // In place of OnPacket. Once the shards have had packets, CollectPackets must come before more are dealt.
+  void Deal(std::unique_ptr<SortedPackets> packets);
+  void Deal(const Datagram& datagram, Arrival arrival);
+  const DealtPackets& dealt_packets() const;
+  size_t dealt_packet_bytes() const { return dealt_packets().is_taken ? 0 : dealt_packets().bytes; }
+  // The caller owes OnPacket for those that the shards have left.
+  DealtPackets CollectPackets();
+  // A shard leaves a peer's packets once they have caused so much work in one fork, or if its account says so.
+  void SetPeersSlice(Duration slice);
   void Settle();
 
   // The listeners and dials in the Config have changed. Associations that are open stay as they are.

@@ -35,12 +35,13 @@ class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<
   sctp::Route last_route_;
   Pool pool_{GetParam()};
   PeerNetwork a_{pool_, loop_, log_, nullptr};
-  PeerNetwork b_{pool_, loop_, log_, [this](std::span<const sctp::Datagram> datagrams) {
-                   for (const sctp::Datagram& datagram : datagrams) {
+  PeerNetwork b_{pool_, loop_, log_, [this](std::unique_ptr<sctp::SortedPackets> packets) {
+                   for (const sctp::Datagram& datagram : packets->datagrams()) {
                      EXPECT_FALSE(datagram.checksum_verified) << "none of these has a checksum";
                      last_route_ = datagram.route;
                      received_.emplace_back(datagram.packet.begin(), datagram.packet.end());
                    }
+                   return true;
                  }};
 };
 

@@ -161,6 +161,24 @@ TEST_F(Sharing, PeerWhoseMessagesCrowdTheApplicationGetsOnlyAQuarter) {
   EXPECT_NEAR(ShareOfFlood(/*congested=*/false), 0.25, 0.01);
 }
 
+TEST_F(Sharing, WorkOfTheShardsHoldsAPeerBackUntilItIsPaidFor) {
+  const auto account = gateway.store().table().Find(greedy_id)->account.account;
+  account->unpaid_work = Share::kSlice;
+  queue.Collect(now, account);
+  EXPECT_FALSE(account->is_held_back);
+  Turn();
+  account->unpaid_work = 3 * Share::kSlice;
+  queue.Collect(now, account);
+  EXPECT_TRUE(account->is_held_back);
+  Offer(greedy);
+  for (int turn = 0; turn < 3; ++turn) Turn();
+  EXPECT_TRUE(processed.empty());
+  EXPECT_TRUE(account->is_held_back);
+  Turn();
+  EXPECT_EQ(processed[greedy.route.remote], 1);
+  EXPECT_FALSE(account->is_held_back);
+}
+
 TEST_F(Sharing, OnlyPeerIsNeverHeldBack) {
   gateway.engine().Abort(modest_id);
   EXPECT_NEAR(ShareOfFlood(/*congested=*/true), 2, 0.01);

@@ -34,15 +34,14 @@ TEST(TcbTable, IdFindsTheShardOfItsTagThoughAnotherSharesItsSlot) {
   ASSERT_NE(ShardOfTag({1}, kShards), ShardOfTag({kOther}, kShards));
   TcbTable table;
   Put(table, kOther);
-  EXPECT_EQ(table.directory()->ShardOf({kOther}, kShards), ShardOfTag({kOther}, kShards));
+  EXPECT_EQ(table.ShardOf({kOther}, kShards), ShardOfTag({kOther}, kShards));
   Put(table, 1);
   for (const uint32_t id : {uint64_t{1}, kOther}) EXPECT_EQ(table.ShardOf({id}, kShards), ShardOfTag({id}, kShards));
   table.Erase({kOther});
-  EXPECT_EQ(table.directory()->ShardOf({1}, kShards), std::nullopt);
   EXPECT_EQ(table.ShardOf({1}, kShards), ShardOfTag({1}, kShards));
   table.Erase({1});
   Put(table, kOther);
-  EXPECT_EQ(table.directory()->ShardOf({kOther}, kShards), ShardOfTag({kOther}, kShards));
+  EXPECT_EQ(table.ShardOf({kOther}, kShards), ShardOfTag({kOther}, kShards));
 }
 
 TEST(TcbTable, RecencySurvivesTheErasingOfOthers) {

@@ -118,6 +118,7 @@ class Machine final : node::Environment {
 
   void Work(Instant now) {
     for (const auto& news : std::exchange(news_, {})) news(now);
+    auto packets = SortPackets();
     Instant began(Time());
     const auto end = [&](Phase phase) {
       const Instant ended(Time());
@@ -126,7 +127,7 @@ class Machine final : node::Environment {
     link_bytes += from_mate_.size();
     Read(from_mate_, [&](ByteView bytes) { node_.OnLinkBytes(now, kLinkConnection, bytes); });
     end(kLink);
-    ReadPackets(now);
+    for (auto& batch : packets) node_.OnPackets(now, std::move(batch));
     end(kPackets);
     for (size_t i = 0; i < applications.size(); ++i)
       Read(applications[i].from, [&](ByteView bytes) { node_.OnApplicationBytes(now, kFirstApplication + i, bytes); });
@@ -143,19 +144,18 @@ class Machine final : node::Environment {
     stream.clear();
   }
 
-  void ReadPackets(Instant now) {
+  // The host's other threads do this, so it is not timed.
+  std::vector<std::unique_ptr<sctp::SortedPackets>> SortPackets() {
+    std::vector<std::unique_ptr<sctp::SortedPackets>> sorted;
     std::array<sctp::Datagram, kPacketsPerRead> batch;
     for (size_t at = 0; at < from_peers.size(); at += batch.size()) {
       const size_t count = std::min(batch.size(), from_peers.size() - at);
-      for (size_t i = 0; i < count; ++i) {
-        batch[i] = from_peers[at + i];
-        batch[i].checksum_verified = true;  // by the host's packet threads
-        batch[i].lasts = true;
-      }
-      node_.OnPackets(now, std::span(batch).first(count));
+      for (size_t i = 0; i < count; ++i) (batch[i] = from_peers[at + i]).checksum_verified = true;
+      sorted.push_back(sctp::SortedPackets::Read(std::span(batch).first(count)));
     }
     load_.packets_received += from_peers.size();
     from_peers.clear();
+    return sorted;
   }
 
   Machine& mate() { return *surroundings_.machines[Index(Other(side_))]; }

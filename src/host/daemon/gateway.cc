@@ -52,7 +52,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
           SpoolPath(config.state_dir), log,
           [this](spool::Report report) { loop_.Post([this, report = std::move(report)] { OnSpoolReport(report); }); }),
       peers_(
-          pool_, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
+          pool_, loop, log, [this](auto packets) { return node_.OnPackets(Now(), std::move(packets)); },
           [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
       connections_(pool_, loop, log, *this),
       node_(config.node, *this, Now()) {
@@ -154,7 +154,6 @@ Instant Gateway::RunNode(Instant now) {
   const Instant deadline = node_.Turn(now);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
   kernel_->SetLone(node_.is_lone_primary());
-  peers_.OnTurnEnded();
   pool_.UseWorkers(node_.pace().uses_threads);
   peers_.SetPace(node_.pace(), node_.is_calm());
   connections_.SetPace(node_.pace());

@@ -5,8 +5,6 @@
 #include <sys/ioctl.h>
 
 #include "node/load_controller.h"
-#include "wire/data.h"
-#include "wire/packet.h"
 
 namespace hitless::host {
 namespace {
@@ -22,33 +20,12 @@ bool HasInput(int descriptor) {
   return poll(&watched, 1, 0) > 0;
 }
 
-// Another core wrote it. The payloads are left to whoever will copy them, which may be a shard on a third.
-void Prefetch(const PacketBatch<sctp::Datagram>& batch) {
-  for (const sctp::Datagram& datagram : batch.entries) PrefetchLine(&datagram);
-  const ByteView bytes = batch.bytes();
-  for (size_t line = 0; line * kCacheLine < bytes.size() && line < batch.has_header.size(); ++line) {
-    if (batch.has_header[line]) PrefetchLine(&bytes[line * kCacheLine]);
-  }
-}
-
-void NoteHeaders(PacketBatch<sctp::Datagram>& batch, ByteView packet) {
-  const auto note = [&](ByteView header) {
-    for (const uint8_t* const byte : {&header.front(), &header.back()}) {
-      const size_t line = (byte - batch.bytes().data()) / kCacheLine;
-      if (line < batch.has_header.size()) batch.has_header[line] = true;
-    }
-  };
-  const auto parsed = wire::Packet::Parse(packet);
-  if (!parsed) return;
-  note(packet.first(wire::CommonHeader::kSize));
-  for (const wire::Chunk chunk : parsed->chunks)
-    note(chunk.whole.first(std::min(chunk.whole.size(), wire::Data::kHeaderSize)));
-}
+size_t MemoryOf(const sctp::SortedPackets& packets) { return sizeof packets + packets.bytes(); }
 
 }  // namespace
 
 Intake::Intake(int descriptor, Read read, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
-               const PacketHandler& handler)
+               const BatchHandler& handler)
     : descriptor_(descriptor),
       read_(std::move(read)),
       between_reads_(between_reads),
@@ -78,11 +55,6 @@ void Intake::Poll(Instant now) {
   ReadSocket();
 }
 
-void Intake::OnTurnEnded() {
-  for (auto& batch : in_this_turn_) spares_.Give(std::move(batch));
-  in_this_turn_.clear();
-}
-
 // A ring does not tell, so there it is when the ring was last seen empty.
 Instant Intake::ArrivalOfLatest(Instant now) const {
   const Instant earliest = std::min(behind_since_.load(), now);
@@ -99,7 +71,8 @@ void Intake::ReadSocket() {
     bool more = false;
     int reads = 0;
     do {
-      more = read_(space_, handler_) == ReceiveSpace::kSlots;
+      more = read_(space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); }) ==
+             ReceiveSpace::kSlots;
     } while (more && (mode_ == Mode::kPolled ? ++reads < kReadsInPoll : loop_.has_time(node::TurnShares::kPackets)));
     const Instant now = Now();
     // A socket that the last read has just emptied would never be reported ready, to say so.
@@ -112,16 +85,13 @@ void Intake::ReadSocket() {
 
 void Intake::ReadBatches() {
   batches_.Take(arrived_);
+  for (const Batch& batch : arrived_) batch.packets->PrefetchSums();
   std::move(arrived_.begin(), arrived_.end(), std::back_inserter(taken_));
-  if (!taken_.empty()) Prefetch(*taken_.front().packets);
   while (!taken_.empty()) {
     auto batch = std::move(taken_.front().packets);
     taken_.pop_front();
-    if (!taken_.empty()) Prefetch(*taken_.front().packets);
-    handler_(batch->entries);
-    unread_bytes_ -= batch->room();
-    in_this_turn_.push_back(std::move(batch));
-    if (!loop_.has_time(node::TurnShares::kPackets)) break;
+    unread_bytes_ -= MemoryOf(*batch);
+    if (!handler_(std::move(batch)) || !loop_.has_time(node::TurnShares::kPackets)) break;
   }
   left_since_ = taken_.empty() ? kNever : taken_.front().arrived_at;
   if (!taken_.empty()) batches_.Ring();
@@ -140,19 +110,11 @@ bool Intake::ReadForLoop(ReceiveSpace& space) {
 }
 
 void Intake::HandOver(std::span<const sctp::Datagram> datagrams) {
-  size_t size = 0;
-  for (const sctp::Datagram& datagram : datagrams) size += datagram.packet.size();
-  auto batch = spares_.Take(size);
-  for (const sctp::Datagram& datagram : datagrams) {
-    sctp::Datagram& entry = batch->entries.emplace_back(datagram);
-    entry.packet = batch->Keep(datagram.packet);
-    entry.checksum_verified = wire::HasValidChecksum(datagram.packet);
-    entry.lasts = true;
-    NoteHeaders(*batch, entry.packet);
-  }
-  unread_bytes_ += batch->room();
-  const bool may_have_waited = datagrams.size() == ReceiveSpace::kSlots;
-  batches_.Push({std::move(batch), may_have_waited ? ArrivalOfLatest(Now()) : Now()});
+  const Instant arrived_at = datagrams.size() >= ReceiveSpace::kSlots ? ArrivalOfLatest(Now()) : Now();
+  sctp::SortedPackets::ReadAll(datagrams, [&](auto batch) {
+    unread_bytes_ += MemoryOf(*batch);
+    batches_.Push({std::move(batch), arrived_at});
+  });
 }
 
 }  // namespace hitless::host

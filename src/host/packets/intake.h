@@ -3,15 +3,18 @@
 #include <deque>
 
 #include "host/loop/event_loop.h"
-#include "host/packets/packet_batch.h"
 #include "host/packets/peer_socket.h"
+#include "sctp/types/sorted_packets.h"
 
 namespace hitless::host {
 
+// Returns whether the node is ready for more in this turn.
+using BatchHandler = std::function<bool(std::unique_ptr<sctp::SortedPackets>)>;
+
 // Brings the packets of one socket's established associations to the loop, in order.
 //
-// Usually the loop reads the socket itself. When packets pour in, that would take a sixth of its time, so the packet
-// threads read it, and hand over batches that the loop parses where they lie.
+// Usually the loop reads the socket itself. When packets pour in, that would take a sixth of its time, so another
+// thread reads it, and hands over batches that the loop passes to the shards unread.
 class Intake {
  public:
   using Read = std::function<size_t(ReceiveSpace&, const PacketHandler&)>;
@@ -23,12 +26,10 @@ class Intake {
 
   // Unless it is watched, an empty socket is read again only after `between_reads`. The references must outlive it.
   Intake(int descriptor, Read read, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
-         const PacketHandler& handler);
+         const BatchHandler& handler);
 
   void SetMode(Mode mode);
   void Poll(Instant now);
-  // The node no longer needs the packets that were to last until now.
-  void OnTurnEnded();
   // For any other thread. Returns whether more may be waiting.
   bool ReadForLoop(ReceiveSpace& space);
 
@@ -39,7 +40,7 @@ class Intake {
 
  private:
   struct Batch {
-    SpareBatches<sctp::Datagram>::Batch packets;
+    std::unique_ptr<sctp::SortedPackets> packets;
     Instant arrived_at;
   };
 
@@ -54,20 +55,18 @@ class Intake {
   const Duration between_reads_;
   EventLoop& loop_;
   ReceiveSpace& space_;
-  const PacketHandler& handler_;
+  const BatchHandler& handler_;
   Mode mode_ = Mode::kPolled;
   std::optional<Watch> socket_watch_;
   Instant polled_at_ = kLongAgo;
   Instant left_since_ = kNever;
   std::vector<Batch> arrived_;
   std::deque<Batch> taken_;
-  std::vector<SpareBatches<sctp::Datagram>::Batch> in_this_turn_;
 
   alignas(kCacheLine) std::atomic<bool> claimed_ = false;  // Some thread is reading the socket.
   std::atomic<Instant> behind_since_ = kNever;             // Nobody has read the socket to its end since then.
   std::atomic<Instant> helper_read_at_ = kLongAgo;
-  std::atomic<size_t> unread_bytes_ = 0;  // the room of the batches that the loop has yet to finish
-  SpareBatches<sctp::Datagram> spares_;
+  std::atomic<size_t> unread_bytes_ = 0;  // the memory of the batches that the loop has yet to take
   Channel<Batch> batches_;
   Watch batches_watch_;
 };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -28,14 +27,12 @@ class PacketBatch {
     if (bytes_.size() < room) bytes_.resize(room);
     used_ = 0;
     entries.clear();
-    has_header.reset();
   }
 
   ByteView bytes() const { return ByteView(bytes_).first(used_); }
   size_t room() const { return bytes_.size(); }
 
   std::vector<Entry> entries;
-  std::bitset<256> has_header;  // of a packet or a chunk, for each of the first cache lines; only as a hint
 
  private:
   Bytes bytes_;

@@ -26,14 +26,14 @@ bool UsesBareIp(const sctp::Config& config) {
 
 }  // namespace
 
-PeerNetwork::PeerNetwork(Pool& pool, EventLoop& loop, EventLog& log, PacketHandler handler,
+PeerNetwork::PeerNetwork(Pool& pool, EventLoop& loop, EventLog& log, BatchHandler handler,
                          std::function<void(const sctp::Datagram&)> on_protocol_unreachable)
     : pool_(pool),
       loop_(loop),
       log_(log),
-      handler_([this, handler = std::move(handler)](std::span<const sctp::Datagram> datagrams) {
-        received_ += datagrams.size();
-        handler(datagrams);
+      handler_([this, handler = std::move(handler)](std::unique_ptr<sctp::SortedPackets> packets) {
+        received_ += packets->datagrams().size();
+        return handler(std::move(packets));
       }),
       on_protocol_unreachable_(std::move(on_protocol_unreachable)),
       sender_(pool, log) {}
@@ -148,7 +148,8 @@ void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue 
   const int share = inits ? node::TurnShares::kInits : node::TurnShares::kCookies;
   size_t count = 0;
   do {
-    count = socket.Receive(queue, space_, handler_);
+    count =
+        socket.Receive(queue, space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); });
   } while (count == ReceiveSpace::kSlots && !rationed && loop_.has_time(share));
 }
 
@@ -216,10 +217,6 @@ void PeerNetwork::SetPace(const node::Pace& pace, bool heartbeats_may_wait) {
 void PeerNetwork::PollHeartbeats() {
   const Instant now = Now();
   for (Intake* const intake : heartbeat_intakes_) intake->Poll(now);
-}
-
-void PeerNetwork::OnTurnEnded() {
-  for (const auto& intake : intakes_) intake->OnTurnEnded();
 }
 
 Instant PeerNetwork::ReadForLoop(Intake& intake, Duration between_reads) {

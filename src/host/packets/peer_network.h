@@ -19,7 +19,7 @@ namespace hitless::host {
 class PeerNetwork {
  public:
   PeerNetwork(
-      Pool& pool, EventLoop& loop, EventLog& log, PacketHandler handler,
+      Pool& pool, EventLoop& loop, EventLog& log, BatchHandler handler,
       std::function<void(const sctp::Datagram&)> on_protocol_unreachable = [](const sctp::Datagram&) {});
 
   // Opens the sockets that `config` needs and that are not open yet.
@@ -31,9 +31,8 @@ class PeerNetwork {
   void SendAll(const sctp::SharedPackets& packets, uint32_t mark);  // None of these is for the mate.
   // Carries out its part of the pace, until the next call.
   void SetPace(const node::Pace& pace, bool heartbeats_may_wait = false);
-  // Call these before and after each turn of the node.
+  // Call it before each turn of the node.
   void PollHeartbeats();
-  void OnTurnEnded();
   // Call it every turn.
   void WatchBacklog(Instant now);
   // How long packets have waited to be sent, or a socket for its helper thread, as when that gets no core.
@@ -69,7 +68,7 @@ class PeerNetwork {
   Pool& pool_;
   EventLoop& loop_;
   EventLog& log_;
-  PacketHandler handler_;
+  BatchHandler handler_;
   const std::function<void(const sctp::Datagram&)> on_protocol_unreachable_;
   ReceiveSpace space_;
   uint64_t received_ = 0;

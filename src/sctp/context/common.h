@@ -29,7 +29,8 @@ struct Common {
   Throttle throttle{};
   Lateness lateness{};
   Duration extra_sack_delay{};
-  bool has_blocked_address = false;  // An association has just confirmed one, so the PeerSweep is due.
+  Duration peers_slice = Duration::max();  // see Engine::SetPeersSlice
+  bool has_blocked_address = false;        // An association has just confirmed one, so the PeerSweep is due.
   bool has_standby = false;
   PathMtus path_mtus{};
   AbsentApplications absent{};

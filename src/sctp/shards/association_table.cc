@@ -73,6 +73,11 @@ const Tcb& AssociationTable::Establish(Image image, CookieStamp cookie_stamp) {
   return tcb;
 }
 
+void AssociationTable::Resume(const Tcb& tcb, Association::Wakening wakening) {
+  if (deals_) return ShardFor(tcb.id).DealResumption(tcb.id, wakening);
+  ShardFor(tcb.id).Attend(tcb, wakening);
+}
+
 void AssociationTable::Send(AssociationId id, sctp::Send send) {
   if (deals_) return DealTo(id).Deal(id, std::move(send));
   const Tcb* const tcb = common_.store.table().Find(id);
@@ -81,8 +86,7 @@ void AssociationTable::Send(AssociationId id, sctp::Send send) {
 }
 
 void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
-  for (const Tcb* tcb : tcbs) deals_ ? tcb->PrefetchForDealing() : tcb->PrefetchForPacket();
-  if (deals_) return;
+  for (const Tcb* tcb : tcbs) tcb->PrefetchForPacket();
   for (size_t index = 0; index < shards_.size(); ++index) {
     LookAhead<const Tcb> own;
     for (const Tcb* tcb : tcbs) own.Add(IndexFor(tcb->id) == index ? tcb : nullptr);

@@ -20,9 +20,9 @@ class AssociationTable final : private Shard::Owner {
   // No cookie that could open it is younger than `cookie_stamp`.
   const Tcb& Establish(Image image, CookieStamp cookie_stamp);
   // Returns the association, resuming it if need be, and flushes it at the end of this turn.
-  Association& Attend(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic) {
-    return ShardFor(tcb.id).Attend(tcb, MayHaveDealt(tcb.id) ? Association::Wakening::kByTraffic : wakening);
-  }
+  Association& Attend(const Tcb& tcb) { return ShardFor(tcb.id).Attend(tcb, Association::Wakening::kByTraffic); }
+  // The same for a sweep. While it deals, the shard does it in the next Flush, unless traffic comes first.
+  void Resume(const Tcb& tcb, Association::Wakening wakening);
   // These do the same, but a steady association may stay so. The second is for what follows a chunk of the handshake.
   void OnPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnPacket(tcb, incoming); }
   void OnRestOfPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnRestOfPacket(tcb, incoming); }
@@ -45,18 +45,20 @@ class AssociationTable final : private Shard::Owner {
   // association_table_dealing.cc
   void SetDealing(bool deals);
   bool deals() const { return deals_; }
-  // Returns false, having done nothing, for a packet that may concern more than its own association.
-  bool Deal(const Tcb& tcb, const Datagram& datagram, const Incoming& incoming);
+  void Deal(std::unique_ptr<SortedPackets> packets);
+  void Deal(const Datagram& datagram, Arrival arrival);
+  DealtPackets& dealt_packets() { return packets_; }
+  // Whether a send may be waiting for it.
   bool MayHaveDealt(AssociationId id) const { return dealt_.ids[id.value % dealt_.ids.size()]; }
-  bool has_dealt() const { return dealt_.count > 0; }
-  size_t dealt_packet_bytes() const { return dealt_.packet_bytes; }
+  bool has_dealt_sends() const { return dealt_.count > 0; }
+  bool has_dealt_packets() const { return packets_.count > 0 && !packets_.is_taken; }
+  bool has_dealt() const { return has_dealt_sends() || has_dealt_packets(); }
   // Has the shards take all that has been dealt. Any association may end.
   void Settle();
 
  private:
   struct Dealt {
-    size_t count = 0;  // of packets, sends and refunds
-    size_t packet_bytes = 0;
+    size_t count = 0;        // of sends and refunds
     std::bitset<32768> ids;  // by their low bits
   };
 
@@ -79,6 +81,7 @@ class AssociationTable final : private Shard::Owner {
   std::optional<std::string> last_faulty_peer_;
   bool deals_ = false;
   Dealt dealt_;
+  DealtPackets packets_;
 };
 
 }  // namespace hitless::sctp

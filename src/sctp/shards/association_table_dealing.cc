@@ -7,35 +7,6 @@ namespace {
 
 // Packets, sends and flushes. To wake threads and wait for them takes as long as so many do.
 constexpr size_t kWorthThreads = 96;
-// The loop limits how much is reassembled in one turn, so it must see the packets that may release more than this.
-constexpr size_t kMostHeldToDeal = 16 * kKiB;
-
-// What the chunks usually cost, unless one of them may change more than its own association.
-std::optional<Duration> PriceToDeal(const Tcb& tcb, const wire::Chunks& chunks) {
-  using enum wire::ChunkType;
-  Duration price{};
-  for (const wire::Chunk chunk : chunks) {
-    price += work::kChunk;
-    if (chunk.type() == kData) {
-      const std::optional<wire::Data> data = wire::Data::Parse(chunk);
-      price += work::kChunkTaken + (data && data->ending ? work::kMessage : 0s);
-    } else if (chunk.type() == kHeartbeat) {
-      price += work::kPacketSent;
-    } else if (chunk.type() == kHeartbeatAck) {
-      // The answer to a padded probe tells of a path's MTU, and the first answer from an address claims that address.
-      const bool is_routine = chunk.whole.size() == HeartbeatInfo::kChunkSize &&
-                              std::ranges::all_of(tcb.addresses.list, &PeerAddress::confirmed);
-      if (!is_routine) return std::nullopt;
-      price += work::kSignature;
-    } else if (chunk.type() != kSack) {
-      return std::nullopt;
-    } else if (chunk.whole.size() > wire::Sack::kHeaderSize) {
-      const OutboundPosition& position = tcb.outbound.position();
-      price += work::kOutstandingChunk * (position.horizon - position.acknowledged);
-    }
-  }
-  return price;
-}
 
 }  // namespace
 
@@ -50,16 +21,21 @@ void AssociationTable::SetDealing(bool deals) {
   });
 }
 
-bool AssociationTable::Deal(const Tcb& tcb, const Datagram& datagram, const Incoming& incoming) {
-  if (tcb.account->held_bytes > kMostHeldToDeal && tcb.held.bytes() > kMostHeldToDeal) return false;
-  const std::optional<Duration> price = PriceToDeal(tcb, incoming.chunks);
-  if (!price || datagram.packet.size() > UINT16_MAX) return false;
-  context().work += *price;
-  if (tcb.account->unpaid_work > 0s) context().work += std::exchange(tcb.account->unpaid_work, {});
-  DealTo(tcb.id).Deal(tcb, datagram, incoming.arrival, *price);
-  dealt_.packet_bytes += datagram.packet.size();
-  if (dealt_.packet_bytes + UINT16_MAX > Shard::kMostBytesDealt) Settle();
-  return true;
+void AssociationTable::Deal(std::unique_ptr<SortedPackets> packets) {
+  HITLESS_ASSERT(deals_ && !packets_.is_taken);
+  packets_.count += packets->datagrams().size();
+  packets_.bytes += packets->bytes();
+  packets_.batches.push_back({std::move(packets)});
+}
+
+void AssociationTable::Deal(const Datagram& datagram, Arrival arrival) {
+  constexpr size_t kUsualRoom = 16 * kKiB;
+  if (packets_.batches.empty() || !packets_.batches.back().packets->HasRoomFor(datagram))
+    Deal(std::make_unique<SortedPackets>(std::max(kUsualRoom, datagram.packet.size())));
+  HITLESS_ASSERT(!packets_.is_taken);
+  packets_.batches.back().packets->Add(datagram, arrival);
+  ++packets_.count;
+  packets_.bytes += datagram.packet.size();
 }
 
 Shard& AssociationTable::DealTo(AssociationId id) {
@@ -68,7 +44,7 @@ Shard& AssociationTable::DealTo(AssociationId id) {
   return ShardFor(id);
 }
 
-// The work has been paid for as it was dealt, and must not count against whoever has caused this call.
+// The packets' work is charged to their own peers, and must not count against whoever has caused this call.
 void AssociationTable::Settle() {
   if (!has_dealt()) return;
   absl::InlinedVector<Duration, ShardHost::kMostShards> work;
@@ -78,13 +54,17 @@ void AssociationTable::Settle() {
 }
 
 void AssociationTable::RunForked(std::optional<Duration> linger) {
-  size_t work = 0;
+  size_t work = has_dealt_packets() ? packets_.count : 0;
   for (const auto& shard : shards_) {
     work += shard->CountWork(linger, kWorthThreads / 2);
     shard->Fork();
   }
-  host_->Run(work >= kWorthThreads, [&](size_t index) { shards_[index]->Work(linger); });
-  if (has_dealt()) dealt_ = {};
+  host_->Run(work >= kWorthThreads, [&](size_t index) { shards_[index]->Work(packets_, linger); });
+  if (dealt_.count > 0) dealt_ = {};
+  if (has_dealt_packets()) {
+    for (const auto& shard : shards_) shard->ReportOn(packets_);
+    packets_.is_taken = true;
+  }
   for (const auto& shard : shards_) shard->Join();
   for (const auto& shard : shards_) shard->DoReferred();
 }

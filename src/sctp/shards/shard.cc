@@ -15,7 +15,9 @@ constexpr size_t kSendsReturnedPerTurn = 8192;
 }  // namespace
 
 Shard::Shard(Common& common, const Outlets& outlets, size_t index, Owner& owner)
-    : output_(outlets, index),
+    : index_(index),
+      shards_(outlets.shards()),
+      output_(outlets, index),
       all_counters_(outlets.counters),
       context_(common, output_, index == 0 ? all_counters_ : own_counters_),
       owner_(owner),

@@ -2,6 +2,7 @@
 
 #include "base/timer_wheel.h"
 #include "sctp/association/association.h"
+#include "sctp/shards/dealt_packets.h"
 #include "sctp/shards/shard_output.h"
 
 namespace hitless::sctp {
@@ -9,9 +10,9 @@ namespace hitless::sctp {
 // Some of the living associations, and whose turn it is among them. An inherited TCB has no Association until something
 // needs one, which is why a takeover costs the same however much is held.
 //
-// Under a light load the loop calls a shard for each packet and send. Under a heavy one it only *deals* them, and then
-// *forks*: all shards Work at once, each on any thread. A forked shard changes nothing but itself and its own TCBs.
-// Whatever needs more it *refers* to the loop, together with all that follows for the same association.
+// Under a light load the loop calls a shard for each packet and send. Under a heavy one it only *deals* them, in
+// batches, and then *forks*: all shards Work at once, each on any thread. A forked shard changes nothing but itself and
+// its own TCBs. Whatever needs more it *refers* to the loop, together with all that follows for the same association.
 class alignas(kCacheLine) Shard {
  public:
   // How the loop ends an association.
@@ -21,10 +22,6 @@ class alignas(kCacheLine) Shard {
     virtual void Close(const Tcb& tcb, const Ending& ending) = 0;
     virtual void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) = 0;
   };
-
-  // Of packets, to all shards together. Forked shards do not see what the others take of the receive memory, and its
-  // reserve must cover that.
-  static constexpr size_t kMostBytesDealt = 512 * kKiB;
 
   Shard(Common& common, const Outlets& outlets, size_t index, Owner& owner);
 
@@ -49,16 +46,17 @@ class alignas(kCacheLine) Shard {
   void HandInCounters() { AddCounters(all_counters_, std::exchange(own_counters_, {})); }
   Duration output_wait() const { return output_wait_; }
 
-  // shard_forked.cc. The peer has been charged `paid` for the packet's work, and will owe the rest.
-  void Deal(const Tcb& tcb, const Datagram& datagram, Arrival arrival, Duration paid);
+  // shard_forked.cc
   void Deal(AssociationId id, sctp::Send send);
   void DealRefund(AssociationId id, size_t bytes) { PushForOtherThread(dealt_refunds_, {id, bytes}); }
-  // In packets, sends and associations to flush; it counts only so far.
+  void DealResumption(AssociationId id, Association::Wakening wakening) { resumptions_.emplace_back(id, wakening); }
+  // In sends and associations to flush; it counts only so far.
   size_t CountWork(std::optional<Duration> linger, size_t most) const;
   void Fork() { context_.part = &output_.Fork(); }
   // Takes what has been dealt, and flushes if it is told how long to `linger`.
-  void Work(std::optional<Duration> linger);
+  void Work(const DealtPackets& packets, std::optional<Duration> linger);
   void Join();
+  void ReportOn(DealtPackets& dealt);
   // For the loop, once every shard has been joined.
   void DoReferred();
 
@@ -84,12 +82,24 @@ class alignas(kCacheLine) Shard {
     AssociationId id;
     Instant due_at;
   };
-  struct DealtPacket {
+  struct PlaceOfPacket {
+    uint32_t batch;
+    uint8_t index;
+  };
+  struct OwnPacket {
+    const Datagram* datagram;
     const Tcb* tcb;
-    Route route;
+    PlaceOfPacket place;
     Arrival arrival;
-    ByteView bytes;
-    Duration paid;
+  };
+  // Of the packets of one fork.
+  struct Reading {
+    std::vector<OwnPacket> own;
+    std::vector<PlaceOfPacket> left;
+    absl::flat_hash_set<uint32_t> left_tags;  // No later packet may overtake those.
+    std::vector<const PeerAccount*> spent;    // They have had their slice.
+    std::vector<std::shared_ptr<PeerAccount>> debtors;
+    bool heard_peer = false;
   };
   static constexpr size_t kKeptInQueues = 4096;
 
@@ -111,9 +121,19 @@ class alignas(kCacheLine) Shard {
   bool NeedsLoop(const Tcb& tcb) const;
   void TakeDealtRefunds();
   void TakeDealtSends();
-  void TakeDealtPackets();
-  void Take(const DealtPacket& packet);
+  void TakeResumptions();
 
+  // shard_packets.cc
+  void TakePackets(const DealtPackets& dealt);
+  void FindAddressees(std::span<OwnPacket> packets) const;
+  // Returns false, having done nothing, for one that needs the loop.
+  bool Take(const OwnPacket& packet);
+  bool MayTakePacketsOf(const Tcb& tcb);
+  void Leave(const OwnPacket& packet);
+  void Charge(const Tcb& tcb, Duration work);
+
+  const size_t index_;
+  const size_t shards_;
   ShardOutput output_;
   Counters& all_counters_;
   Counters own_counters_;  // since the last turn. The first shard needs none, since it counts for the loop as well.
@@ -132,12 +152,12 @@ class alignas(kCacheLine) Shard {
   // Of the latest COOKIE ACK of the associations whose ids fall on each. Another's is later, and so errs on the safe
   // side.
   std::vector<GateMark> cookie_ack_turns_ = std::vector<GateMark>(4096);
+  Reading reading_;
+  std::vector<std::pair<AssociationId, Association::Wakening>> resumptions_;
 
   alignas(kCacheLine) std::vector<std::pair<AssociationId, size_t>> dealt_refunds_;
   std::vector<AssociationId> dealt_ids_;  // one for each of the sends
   std::vector<sctp::Send> dealt_sends_;
-  std::vector<DealtPacket> dealt_packets_;
-  ByteBuffer dealt_bytes_;  // of those that would not have lasted
 };
 
 }  // namespace hitless::sctp

@@ -4,17 +4,6 @@
 
 namespace hitless::sctp {
 
-void Shard::Deal(const Tcb& tcb, const Datagram& datagram, Arrival arrival, Duration paid) {
-  ByteView bytes = datagram.packet;
-  if (!datagram.lasts) {
-    dealt_bytes_.reserve(kMostBytesDealt);
-    HITLESS_ASSERT(dealt_bytes_.size() + bytes.size() <= kMostBytesDealt);
-    Append(dealt_bytes_, bytes);
-    bytes = ByteView(dealt_bytes_).last(bytes.size());
-  }
-  PushForOtherThread(dealt_packets_, {&tcb, datagram.route, arrival, bytes, paid});
-}
-
 void Shard::Deal(AssociationId id, sctp::Send send) {
   PushForOtherThread(dealt_ids_, id);
   PushForOtherThread(dealt_sends_, std::move(send));
@@ -22,18 +11,18 @@ void Shard::Deal(AssociationId id, sctp::Send send) {
 
 size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
   const bool has_many_due = linger && queue_.size() > most && queue_[most].since + *linger <= context_.now;
-  return has_many_due ? most : dealt_sends_.size() + dealt_packets_.size();
+  return has_many_due ? most : dealt_sends_.size() + resumptions_.size();
 }
 
 // The sends go first. They have been accepted, and a packet may end their association.
-void Shard::Work(std::optional<Duration> linger) {
+void Shard::Work(const DealtPackets& packets, std::optional<Duration> linger) {
   PrefetchAll(dealt_refunds_);
   PrefetchAll(dealt_ids_);
   PrefetchAll(dealt_sends_);
-  PrefetchAll(dealt_packets_);
   TakeDealtRefunds();
   TakeDealtSends();
-  TakeDealtPackets();
+  if (!packets.is_taken) TakePackets(packets);
+  TakeResumptions();
   if (linger) Flush(*linger);
 }
 
@@ -48,8 +37,6 @@ void Shard::DoReferred() {
   dealt_refunds_.clear();
   dealt_ids_.clear();
   dealt_sends_.clear();
-  dealt_packets_.clear();
-  dealt_bytes_.clear();
 }
 
 bool Shard::NeedsLoop(const Tcb& tcb) const {
@@ -91,30 +78,11 @@ void Shard::TakeDealtSends() {
   }
 }
 
-void Shard::TakeDealtPackets() {
-  for (std::span<const DealtPacket> rest = dealt_packets_; !rest.empty();) {
-    const auto some = rest.first(std::min(kLookAhead, rest.size()));
-    rest = rest.subspan(some.size());
-    LookAhead<const Tcb> tcbs;
-    for (const DealtPacket& packet : some) {
-      if (tcbs.Add(packet.tcb)) packet.tcb->PrefetchForPacket();
-      PrefetchMembers(packet.bytes.data(), packet.bytes.data() + packet.bytes.size());
-    }
-    ExpectPackets(tcbs);
-    for (const DealtPacket& packet : some) {
-      const auto take = [this, &packet] { Take(packet); };
-      NeedsLoop(*packet.tcb) ? context_.referrals.Add(packet.tcb->id, take) : take();
-    }
+void Shard::TakeResumptions() {
+  for (const auto& [id, wakening] : resumptions_) {
+    if (const Tcb* const tcb = context_.store.table().Find(id)) Attend(*tcb, wakening);
   }
-}
-
-void Shard::Take(const DealtPacket& packet) {
-  const AssociationId id = packet.tcb->id;
-  const wire::Packet parsed = wire::Packet::Parse(packet.bytes).value();
-  const Duration covered = context_.work + packet.paid;
-  OnPacket(*packet.tcb, {packet.route, parsed.header, parsed.chunks, packet.arrival});
-  if (context_.work > covered && context_.store.table().Find(id))
-    context_.UsageOf(*packet.tcb).unpaid_work += context_.work - covered;
+  resumptions_.clear();
 }
 
 }  // namespace hitless::sctp

@@ -86,7 +86,7 @@ struct Unread {
 
 // What all of one peer's associations hold, and have done.
 struct PeerUsage {
-  Duration unpaid_work{};  // of packets that were dealt to a shard, beyond what they seemed to need
+  Duration unpaid_work{};  // of packets that shards have taken, until it is charged to the peer's share
   size_t held_bytes = 0;
   Unread unread;
   PeerCounters counters;
@@ -99,6 +99,7 @@ struct PeerAccount : PeerUsage {
   // What a successor would know too. Operators are shown only this, so that no counter falls at a takeover.
   PeerCounters Replicated() const;
 
+  bool is_held_back = false;             // It has had its share, so no shard takes its packets.
   size_t associations = 0;               // with those that we are still dialling
   std::optional<PeerCounters> restated;  // by the last fact or snapshot that had them
   Affiliation peer;

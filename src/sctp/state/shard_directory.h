@@ -2,31 +2,30 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
-#include <atomic>
 #include <optional>
+#include <vector>
 
 #include "base/names.h"
 #include "sctp/types/shard_key.h"
 
 namespace hitless::sctp {
 
-// Finds an association's shard by its id, in one byte. One thread changes it, and any thread may read it.
+// Finds an association's shard by its id. It has one byte for each, so that it stays in the loop's cache.
 class ShardDirectory {
  public:
-  // It is exact for an association that the caller knows to exist, and any shard for one that does not.
+  // It is exact for an association that exists, and any shard for one that does not.
   // It is empty if another association has the same slot, and then stays so until both have ended.
   std::optional<size_t> ShardOf(AssociationId id, size_t shards) const {
-    const uint8_t slot = slots_[PlaceOf(id)].load(std::memory_order_relaxed);
+    const uint8_t slot = slots_[PlaceOf(id)];
     if (slot == kShared) return std::nullopt;
     return ShardKey{static_cast<uint8_t>(slot == kFree ? 0 : slot - 1)}.ShardAmong(shards);
   }
 
   void Add(AssociationId id, ShardKey key) {
-    std::atomic<uint8_t>& slot = slots_[PlaceOf(id)];
+    uint8_t& slot = slots_[PlaceOf(id)];
     const bool is_free = slot == kFree;
     if (!is_free) ++sharers_.try_emplace(PlaceOf(id), 1).first->second;
-    slot.store(is_free ? key.value + 1 : kShared, std::memory_order_relaxed);
+    slot = is_free ? key.value + 1 : kShared;
   }
 
   void Erase(AssociationId id) {
@@ -34,7 +33,7 @@ class ShardDirectory {
       if (--shared->second > 0) return;
       sharers_.erase(shared);
     }
-    slots_[PlaceOf(id)].store(kFree, std::memory_order_relaxed);
+    slots_[PlaceOf(id)] = kFree;
   }
 
  private:
@@ -45,8 +44,8 @@ class ShardDirectory {
 
   static size_t PlaceOf(AssociationId id) { return id.value % kSlots; }
 
-  std::array<std::atomic<uint8_t>, kSlots> slots_{};  // one more than the key, or one of those two
-  absl::flat_hash_map<size_t, size_t> sharers_;       // how many associations have each shared slot
+  std::vector<uint8_t> slots_ = std::vector<uint8_t>(kSlots);  // one more than the key, or one of those two
+  absl::flat_hash_map<size_t, size_t> sharers_;                // how many associations have each shared slot
 };
 
 }  // namespace hitless::sctp

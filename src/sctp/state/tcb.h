@@ -62,10 +62,8 @@ struct Tcb : Control {
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
-  // These ask the cache for what it takes to accept a send, deal a packet, size a window, apply a fact and take a
-  // packet.
+  // These ask the cache for what it takes to accept a send, size a window, apply a fact and take a packet.
   void PrefetchForTaking() const { PrefetchMembers(&state, &held); }
-  void PrefetchForDealing() const { PrefetchMembers(&identity, &held); }
   void PrefetchForWindow() const {
     PrefetchLine(&peer.limits.receive_memory);
     PrefetchLine(&group.receive_window);

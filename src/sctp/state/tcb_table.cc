@@ -50,7 +50,7 @@ Tcb& TcbTable::Put(const Image& image) {
   Tcb* tcb = Find(image.control.id);
   if (tcb) {
     Unindex(*tcb);
-    directory_->Erase(tcb->id);  // A collision of handshakes may change its tag, but only before it is up.
+    directory_.Erase(tcb->id);  // A collision of handshakes may change its tag, but only before it is up.
     tcb->place = std::exchange(*tcb, Tcb(image)).place;
   } else {
     tcb = &by_id_.Add(image.control.id, std::make_unique<Tcb>(image));
@@ -59,7 +59,7 @@ Tcb& TcbTable::Put(const Image& image) {
     ids_.insert(tcb->id);
   }
   Index(*tcb);
-  directory_->Add(tcb->id, ShardKey::Of(tcb->identity.local_tag));
+  directory_.Add(tcb->id, ShardKey::Of(tcb->identity.local_tag));
   return *tcb;
 }
 
@@ -76,7 +76,7 @@ void TcbTable::Erase(AssociationId id) {
   touches_.pop_back();
   Unindex(tcb);
   ids_.erase(id);
-  directory_->Erase(id);
+  directory_.Erase(id);
   by_id_.Erase(id);
 }
 

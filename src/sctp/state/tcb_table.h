@@ -45,11 +45,10 @@ class TcbTable {
   bool HasOwnHalfOf(const Identity& identity) const { return by_key_.Find(OwnHalf(identity.key())) != nullptr; }
   // It is any shard for an association that does not exist.
   size_t ShardOf(AssociationId id, size_t shards) const {
-    if (const std::optional<size_t> shard = directory_->ShardOf(id, shards)) return *shard;
+    if (const std::optional<size_t> shard = directory_.ShardOf(id, shards)) return *shard;
     const Tcb* const tcb = Find(id);
     return tcb ? ShardOfTag(tcb->identity.local_tag, shards) : 0;
   }
-  std::shared_ptr<const ShardDirectory> directory() const { return directory_; }  // for other threads
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
@@ -102,7 +101,7 @@ class TcbTable {
   void Unindex(const Tcb& tcb);
 
   IdMap<Tcb> by_id_;
-  std::shared_ptr<ShardDirectory> directory_ = std::make_shared<ShardDirectory>();
+  ShardDirectory directory_;
   std::vector<LastTouch> touches_;  // unsorted: a list in order would have every message write to two cold neighbours
   uint64_t touch_count_ = 0;
   absl::btree_set<AssociationId> ids_;

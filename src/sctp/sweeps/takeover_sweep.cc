@@ -81,7 +81,7 @@ void TakeoverSweep::VisitQuiet(size_t most) {
 
 void TakeoverSweep::Visit(const Tcb& tcb, Association::Wakening wakening) {
   if (tcb.is_up()) {
-    association_table_.Attend(tcb, wakening);
+    association_table_.Resume(tcb, wakening);
   } else {
     initiator_.Resume(tcb);
   }

@@ -28,7 +28,6 @@ struct Datagram {
   bool checksum_verified = false;  // by the thread that received it; nor this
   bool perishable = false;         // For SendWith: it needs DiscountWait. Nor this.
   uint16_t mtu = 0;                // If set, the packet is too large for its path, and must leave as IP fragments.
-  bool lasts = false;              // The host keeps its bytes until the node's next turn has ended.
 
   bool IsIntact() const { return checksum_verified || wire::HasValidChecksum(packet); }
   static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet, self.dscp); }

@@ -6,7 +6,7 @@
 namespace hitless::sctp {
 
 // How a packet reached the engine.
-enum class Arrival {
+enum class Arrival : uint8_t {
   kDirect,
   kRelayed,
   kOverheard,          // with shadowing: relayed in case we did not hear it ourselves

@@ -9,13 +9,13 @@ namespace hitless::sctp {
 struct ShardKey {
   static constexpr uint32_t kValues = 240;  // Most small numbers of shards divide it.
 
-  static ShardKey Of(VerificationTag local_tag) { return {static_cast<uint8_t>(local_tag.value % kValues)}; }
+  static ShardKey Of(wire::VerificationTag local_tag) { return {static_cast<uint8_t>(local_tag.value % kValues)}; }
   size_t ShardAmong(size_t shards) const { return value * shards / kValues; }
 
   uint8_t value = 0;
 };
 
-inline size_t ShardOfTag(VerificationTag local_tag, size_t shards) {
+inline size_t ShardOfTag(wire::VerificationTag local_tag, size_t shards) {
   return ShardKey::Of(local_tag).ShardAmong(shards);
 }
 

@@ -4,6 +4,21 @@
 #include "sctp/state/snapshot.h"
 
 namespace hitless::sctp::testing {
+namespace {
+
+// Of the last packet, if there was only one.
+Evidence ProcessLeft(Engine& engine, Instant now) {
+  if (!engine.dealt_packets().is_taken) return Evidence::kNone;
+  DealtPackets dealt = engine.CollectPackets();
+  for (const DealtPackets::Batch& batch : dealt.batches) {
+    SortedPackets::ForEach(batch.left, [&](size_t index) {
+      dealt.evidence = engine.OnPacket(now, batch.packets->datagrams()[index], batch.packets->arrival(index));
+    });
+  }
+  return dealt.evidence;
+}
+
+}  // namespace
 
 IpAddress Ip(std::string_view text) { return IpAddress::Parse(text).value(); }
 
@@ -117,9 +132,11 @@ void Gateway::SendWith(GateMark with, const Datagram& datagram) {
 }
 
 Evidence Gateway::Receive(const Route& route, ByteView packet, Arrival arrival) {
-  const Evidence evidence = engine_->OnPacket(now_, {route, packet}, arrival);
+  if (!engine_->deals()) return engine_->OnPacket(now_, {route, packet}, arrival);
+  ProcessLeft(*engine_, now_);
+  engine_->Deal({route, packet}, arrival);
   if (settles_at_once) engine_->Settle();
-  return evidence;
+  return ProcessLeft(*engine_, now_);
 }
 
 void Gateway::Send(AssociationId id, Message message) {
@@ -129,8 +146,11 @@ void Gateway::Send(AssociationId id, Message message) {
 
 void Gateway::Flush() {
   constexpr int kTurnsOfALivelock = 10'000;
-  for (int turns = 0; (deadline_ = engine_->Flush(now_, linger)) <= now_; ++turns)
+  for (int turns = 0; (deadline_ = engine_->Flush(now_, linger)) <= now_ || engine_->dealt_packets().is_taken;
+       ++turns) {
     HITLESS_ASSERT(turns < kTurnsOfALivelock);
+    ProcessLeft(*engine_, now_);
+  }
   std::move(gated_.begin(), gated_.end(), std::back_inserter(sent));
   gated_.clear();
 }

@@ -193,7 +193,11 @@ void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
   Post(Source::kPeers, [this, route, packet = std::move(packet)] {
     const sctp::Datagram datagram{route, packet};
     NoteRelay(datagram, /*outbound=*/false);
-    node_->OnPackets(machine_.now(), {&datagram, 1});
+    if (machine_.config.shards > 1 && run_.dice.Percent(80)) {  // Another thread has read it.
+      node_->OnPackets(machine_.now(), sctp::SortedPackets::Read({&datagram, 1}));
+    } else {
+      node_->OnPackets(machine_.now(), {&datagram, 1});
+    }
     ChargeProcessor();
   });
 }

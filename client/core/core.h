@@ -79,6 +79,7 @@ class Core {
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
   void ReportRefusal(size_t endpoint, const std::string& reason);
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
+  void OnKept(Instant now, const frame::Kept& answer);
   void HoldWhatIsInDoubt();
   void FollowLineages(Instant now);
   bool HasEnded(const Lineage& lineage) const;
@@ -118,6 +119,7 @@ class Core {
   SpoolReader spools_{inbox_, losses_, last_copies_};
   AsideRequests aside_;
   Restoration restoration_;
+  mailbox::InstanceId last_owner_;  // this library's, in the present lineage
   Leaving leaving_ = Leaving::kNo;  // since its last event or request
   Ticket last_ticket_ = 0;
   bool had_table_ = false;    // in an earlier ownership

@@ -25,7 +25,8 @@ void EarlierSends::OnDeposed() {
 }
 
 void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
-  if (std::exchange(wal_resumption_, number) != number && !vouched_for) ReturnAll();
+  if (std::exchange(wal_resumption_, number) == number || vouched_for) return;
+  for (SendsInDoubt::Send& send : TakeAll()) inbox_.PushOwn({std::move(send.notice), /*maybe_seen=*/true});
 }
 
 void EarlierSends::Ask(Instant now, Link& primary, absl::FunctionRef<std::vector<AssociationId>()> own_queues) {
@@ -63,12 +64,14 @@ bool EarlierSends::OnSettled(Instant now, const Link& link, const frame::Settled
   return true;
 }
 
-void EarlierSends::ReturnAll() {
+std::vector<SendsInDoubt::Send> EarlierSends::TakeAll() {
+  std::vector<SendsInDoubt::Send> all;
   for (auto& [key, kept] : std::exchange(sends_, {})) {
-    if (!kept.told) inbox_.PushOwn({std::move(kept.notice), /*maybe_seen=*/true});
+    if (!kept.told) all.push_back({key.second, std::move(kept.notice)});
   }
-  relayed_.ReturnAll();
+  relayed_.TakeAll(all);
   awaited_ = {};
+  return all;
 }
 
 }  // namespace hitless::client

@@ -14,7 +14,7 @@ namespace hitless::client {
 //
 // Their associations may be another's now, so no confirmation comes unasked. The library asks the primary until each is
 // confirmed, or its notice is committed. So it keeps no more than the gateway does. If the lineage ends first, they
-// come back from here.
+// are SendsInDoubt.
 class EarlierSends {
  public:
   using Key = std::pair<AssociationId, RequestNumber>;
@@ -37,10 +37,10 @@ class EarlierSends {
   // Returns whether the answer counts.
   bool OnSettled(Instant now, const Link& link, const frame::Settled& settled, bool is_owner);
 
-  // Issues a notice for each that has had none, and forgets them all.
-  void ReturnAll();
+  // Gives each that has had no notice, and forgets them all.
+  std::vector<SendsInDoubt::Send> TakeAll();
   const absl::btree_map<Key, Kept>& sends() const { return sends_; }
-  RelayedSends& relayed() { return relayed_; }  // They are asked about, and returned, with these.
+  RelayedSends& relayed() { return relayed_; }  // They are asked about, and taken, with these.
 
  private:
   Inbox& inbox_;

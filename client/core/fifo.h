@@ -25,6 +25,8 @@ class Fifo {
 
   auto begin() { return items_.begin() + static_cast<ptrdiff_t>(first_); }
   auto end() { return items_.end(); }
+  auto begin() const { return items_.begin() + static_cast<ptrdiff_t>(first_); }
+  auto end() const { return items_.end(); }
   T& front() { return items_[first_]; }
   const T& front() const { return items_[first_]; }
   T& back() { return items_.back(); }

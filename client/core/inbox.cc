@@ -21,12 +21,15 @@ void Inbox::BeginLineage(const Lineage& lineage) {
 
 bool Inbox::HasOwnWaitingOf(const Lineage& lineage) const {
   const auto returns = std::ranges::find(returns_, lineage, &Returns::lineage);
-  return returns != returns_.end() && taken_ < returns->last;
+  return returns != returns_.end() && (taken_ < returns->last || !in_doubt_.empty());
 }
 
 std::vector<mailbox::SpoolDigest> Inbox::SendsReturnedOf(const Lineage& lineage) const {
   const auto returns = std::ranges::find(returns_, lineage, &Returns::lineage);
-  return returns == returns_.end() ? std::vector<mailbox::SpoolDigest>() : returns->sends_taken;
+  if (returns == returns_.end()) return {};
+  std::vector<mailbox::SpoolDigest> sends = returns->sends_taken;
+  sends.insert(sends.end(), returns->sends_committed.begin(), returns->sends_committed.end());
+  return sends;
 }
 
 void Inbox::Push(Event event, uint64_t last_tsn) {
@@ -73,6 +76,10 @@ void Inbox::PushLost() {
   wal_resumptions_.emplace_back();
 }
 
+void Inbox::FlagNotices() {
+  for (Entry& entry : entries_) entry.event.maybe_seen |= entry.event.As<SendFailed>() != nullptr;
+}
+
 void Inbox::FlagLostMessages() {
   for (Entry& entry : entries_) entry.event.maybe_seen |= entry.own && entry.event.As<Message>() != nullptr;
 }
@@ -100,11 +107,11 @@ void Inbox::NoteSpoolWaits(const std::string& reason) {
 void Inbox::NoteAccepted(Ticket ticket) {
   settled_ = std::max(settled_, ticket);
   to_report_ = std::max(to_report_, ticket);
-  if (tally_) tally_->Settle(ticket, /*accepted=*/true, had_);
+  if (tally_) tally_->Settle(ticket, /*accepted=*/true, std::bind_front(&Inbox::NoteCommitted, this));
 }
 
 void Inbox::NoteWrittenOff(Ticket ticket) {
-  if (tally_) tally_->Settle(ticket, /*accepted=*/false, had_);
+  if (tally_) tally_->Settle(ticket, /*accepted=*/false, std::bind_front(&Inbox::NoteCommitted, this));
   to_report_ = std::max(to_report_, ticket);
   NoteGap(ticket, Status::kStateLost);
 }
@@ -152,6 +159,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
   if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
   const Place taken_before = taken_;
   const auto return_sends = [&] {
+    while (IsDoubtDue() && has_room()) events.push_back(TakeInDoubt());
     for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
     report_acceptance();
     if (IsWalResumptionDue() && has_room()) events.push_back({WalResumed{wal_resumption_told_ = wal_resumption()}});
@@ -178,6 +186,18 @@ bool Inbox::has_entry() const {
   if (entries_.empty()) return false;
   const Entry& next = entries_.front();
   return next.own ? !lost_held_ || next.event.As<Message>() == nullptr : !held_;
+}
+
+bool Inbox::has_uncommitted_message() const {
+  return std::ranges::any_of(uncommitted_, [](const Uncommitted& each) { return each.name != MessageName{}; });
+}
+
+Event Inbox::TakeInDoubt() {
+  auto [lineage, send] = std::move(in_doubt_.front());
+  in_doubt_.pop_front();
+  const auto returns = std::ranges::find(returns_, lineage, &Returns::lineage);
+  if (returns != returns_.end()) returns->sends_taken.push_back({send.name});
+  return {std::move(send), /*maybe_seen=*/true};
 }
 
 bool Inbox::IsReturnDue() const {
@@ -214,6 +234,8 @@ void Inbox::NoteTaken(const Entry& entry) {
     tally_->OnTaken(entry.event, entry.last_tsn);
   } else if (const auto* message = entry.event.As<Message>()) {
     uncommitted_.push_back({entry.place, message->name, entry.last_tsn});
+  } else if (const auto* failed = entry.event.As<SendFailed>(); failed != nullptr && entry.event.sequence != 0) {
+    uncommitted_.push_back({entry.place, {}, failed->name});
   } else if (entry.event.As<Lost>()) {
     owner_ = false;
     --losses_waiting_;
@@ -227,8 +249,17 @@ void Inbox::NoteTaken(const Entry& entry) {
 void Inbox::Commit(Place through) {
   committed_ = std::max(committed_, through);
   for (; !uncommitted_.empty() && uncommitted_.front().place <= through; uncommitted_.pop_front()) {
-    had_.Add(uncommitted_.front().name, uncommitted_.front().last_tsn);
+    NoteCommitted(uncommitted_.front().name, uncommitted_.front().last_tsn);
   }
+}
+
+// The application is in the first lineage of which it has not taken the last notice.
+void Inbox::NoteCommitted(const MessageName& name, uint64_t last_tsn) {
+  if (name != MessageName{}) return had_.Add(name, last_tsn);
+  const auto is_ahead = [&](const Returns& returns) { return taken_ < returns.last; };
+  auto& sends = std::find_if(returns_.begin(), returns_.end() - 1, is_ahead)->sends_committed;
+  if (sends.size() == kMaxUncommittedEvents) sends.pop_front();
+  sends.push_back({last_tsn});
 }
 
 void Inbox::Depose() {
@@ -248,8 +279,8 @@ void Inbox::ReturnAfterDeposition(SendFailed send) {
 }
 
 bool Inbox::readable() const {
-  return has_entry() || IsReturnDue() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
-         spooled_ || is_spool_wait_due() || IsWalResumptionDue() ||
+  return has_entry() || IsReturnDue() || IsDoubtDue() || !writable_.empty() || !refused_.empty() ||
+         !reachability_.empty() || spooled_ || is_spool_wait_due() || IsWalResumptionDue() ||
          (report_acceptance_ && to_report_ > reported_ && !has_own_waiting());
 }
 

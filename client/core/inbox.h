@@ -7,6 +7,7 @@
 
 #include "base/strong.h"
 #include "core/fifo.h"
+#include "core/name_set.h"
 #include "core/tally.h"
 
 namespace hitless::client {
@@ -31,6 +32,8 @@ class Inbox {
   void PushLost();
   // Takes back that lineage's messages that wait ahead of a Lost, if the pair has kept them all.
   void LeaveLostMessagesTo(const mailbox::KeptLineage& kept);
+  // Another owner may have had the failures of the present lineage's sends.
+  void FlagNotices();
   // Another instance may read the messages that wait ahead of a Lost from their spool.
   void FlagLostMessages();
   // Of the present lineage: another instance may have had those up to this sequence number.
@@ -42,7 +45,8 @@ class Inbox {
   void ReturnAfterLoss(SendFailed send) { returned_.push_back(std::move(send)); }
   // It follows Deposed, and outlasts the next deposition.
   void ReturnAfterDeposition(SendFailed send);
-  // These have no place, need no commit and jump the queue.
+  // These have no place, need no commit and jump the queue. The first comes only behind the last Lost or Deposed.
+  void ReturnInDoubt(const Lineage& lineage, SendFailed send) { in_doubt_.emplace_back(lineage, std::move(send)); }
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
   void NoteReachability(Reachability reachability);
@@ -68,17 +72,17 @@ class Inbox {
 
   bool readable() const;
   // The application has yet to take some of the library's own notices, which would die with it.
-  bool has_own_waiting() const { return taken_ < last_own_ || !returned_.empty(); }
+  bool has_own_waiting() const { return taken_ < last_own_ || !returned_.empty() || !in_doubt_.empty(); }
   bool owner() const { return owner_; }                      // the application has received Resumed, and it still holds
   size_t losses_waiting() const { return losses_waiting_; }  // Lost events that it has yet to take
   OwnershipNumber ownership() const { return ownership_; }
   // The application has taken a message, or in a tally any event, that no commit has consumed.
-  bool has_work_in_hand() const { return tally_ ? tally_->size() > 0 : !uncommitted_.empty(); }
+  bool has_work_in_hand() const { return tally_ ? tally_->size() > 0 : has_uncommitted_message(); }
   bool has_deposed_waiting() const { return taken_ < last_deposed_; }
   bool has_spooled_waiting() const { return spooled_.has_value(); }
   // The messages that this instance has committed, in any lineage, or has released from a spool.
   NameSet& had() { return had_; }
-  // Whether some of the library's own notices of that lineage wait, and the sends among those that have been taken.
+  // Whether some of the library's own notices of that lineage wait, and the sends that the application is done with.
   bool HasOwnWaitingOf(const Lineage& lineage) const;
   std::vector<mailbox::SpoolDigest> SendsReturnedOf(const Lineage& lineage) const;
   // As they stood when the application received the last Lost. A batch has at most one of those.
@@ -100,8 +104,8 @@ class Inbox {
   };
   struct Uncommitted {
     Place place;
-    MessageName name;
-    uint64_t last_tsn;
+    MessageName name;   // all zero for a SendFailed
+    uint64_t last_tsn;  // or the name of that
   };
 
   // The library's own notices of one lineage.
@@ -109,6 +113,7 @@ class Inbox {
     Lineage lineage;
     Place last;
     std::vector<mailbox::SpoolDigest> sends_taken;
+    std::deque<mailbox::SpoolDigest> sends_committed;  // the gateway's latest notices, which its spool may still have
   };
 
   // Tickets that no gateway has accepted, or ever will.
@@ -122,7 +127,11 @@ class Inbox {
   Accepted NextAccepted() const;
   void TakeBackMessages(absl::FunctionRef<bool(const Entry&)> is_left);
   bool has_entry() const;
+  bool has_uncommitted_message() const;
   bool IsReturnDue() const;
+  bool IsDoubtDue() const { return !in_doubt_.empty() && losses_waiting_ == 0 && !has_deposed_waiting(); }
+  Event TakeInDoubt();
+  void NoteCommitted(const MessageName& name, uint64_t last_tsn);
   uint64_t wal_resumption() const { return wal_resumptions_.front(); }  // of the lineage that is being read
   bool IsWalResumptionDue() const {
     return owner_ && wal_resumption() != 0 && wal_resumption() != wal_resumption_told_;
@@ -133,6 +142,7 @@ class Inbox {
   bool report_acceptance_;
   Fifo<Entry> entries_;
   std::deque<SendFailed> returned_;
+  std::deque<std::pair<Lineage, SendFailed>> in_doubt_;
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
   std::deque<Reachability> reachability_;

@@ -251,7 +251,6 @@ void Ledger::OnDeposed() {
 }
 
 void Ledger::ReportAllFailed(bool others_relay) {
-  earlier_.ReturnAll();
   std::vector<AssociationId> ids;
   for (const auto& [id, entry] : entries_) ids.push_back(id);
   std::sort(ids.begin(), ids.end());

@@ -128,7 +128,7 @@ void RelayedSends::OnAnswer(Instant now, std::span<const frame::RelayedQueue> qu
   }
 }
 
-void RelayedSends::ReturnAll() {
+void RelayedSends::TakeAll(std::vector<SendsInDoubt::Send>& out) {
   asked_.insert(asked_.end(), turns_.begin(), turns_.end());
   for (const AssociationId id : std::exchange(asked_, {})) {
     Queue& queue = queues_.at(id);
@@ -136,8 +136,7 @@ void RelayedSends::ReturnAll() {
     for (Kept& send : queue.sends) {
       if (send.told) continue;
       const RequestNumber number = sctp::RelayedNumber(send.seat, send.number);
-      inbox_.PushOwn(
-          {ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown), /*maybe_seen=*/true});
+      out.push_back({send.number, ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown)});
     }
   }
   queues_.clear();

@@ -20,7 +20,8 @@ void Reporter::OnDeposed(const Session& owner) {
 }
 
 bool Reporter::IsOpen(const Lineage& lineage) const {
-  return std::ranges::count(losses_, lineage, &LostOwnership::lineage) > 0 && inbox_.HasOwnWaitingOf(lineage);
+  return std::ranges::count(losses_, lineage, &LostOwnership::lineage) > 0 &&
+         (inbox_.HasOwnWaitingOf(lineage) || !last_copies_.sends().empty());
 }
 
 void Reporter::WatchApplication(Instant now, bool is_awaited) {

@@ -24,6 +24,7 @@ void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
   ++size_;
   const Message* const message = event.As<Message>();
   const bool is_advice = !message && (event.As<Answered>() || event.As<PathChanged>());
+  if (const auto* const failed = event.As<SendFailed>()) last_tsn = failed->name;
   queues_[event.association()].taken.push_back(
       {number, message ? message->name : MessageName{}, last_tsn, event.As<Down>() != nullptr, is_advice});
 }
@@ -81,10 +82,8 @@ Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress, ui
       ++queue.first;
       --size_;
       if (taken.is_down) unsettled_downs_.emplace_back(ticket, association);
-      if (taken.name != MessageName{}) {
-        unsettled_.push_back({ticket, taken});
-        tags = uint64_t{taken.name.local_tag} << 32 | taken.name.peer_tag;
-      }
+      if (taken.last_tsn != 0) unsettled_.push_back({ticket, taken});
+      if (taken.name != MessageName{}) tags = uint64_t{taken.name.local_tag} << 32 | taken.name.peer_tag;
       if (taken.number <= cursor_) {
         selection.released.push_back(taken.number);
       } else {
@@ -126,12 +125,12 @@ Tally::Checkpoints Tally::LastCheckpoints() const {
   return checkpoints;
 }
 
-void Tally::Settle(Ticket ticket, bool accepted, NameSet& had) {
+void Tally::Settle(Ticket ticket, bool accepted, absl::FunctionRef<void(const MessageName&, uint64_t)> visit) {
   for (; !unsettled_downs_.empty() && unsettled_downs_.front().first <= ticket; unsettled_downs_.pop_front()) {
     if (accepted) kept_.erase(unsettled_downs_.front().second);
   }
   for (; !unsettled_.empty() && unsettled_.front().first <= ticket; unsettled_.pop_front()) {
-    had.Add(unsettled_.front().second.name, unsettled_.front().second.last_tsn);
+    visit(unsettled_.front().second.name, unsettled_.front().second.last_tsn);
   }
 }
 

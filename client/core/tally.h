@@ -1,12 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
 #include "core/convert.h"
 #include "core/fifo.h"
-#include "core/name_set.h"
 
 namespace hitless::client {
 
@@ -48,16 +48,16 @@ class Tally {
   bool is_far_behind() const { return consumed_.size() >= kMaxUncommittedEvents / 8; }
   Step SetAllAside() { return MoveCursor(consumed_.size(), {}); }
 
-  // Notes the messages that the commits up to `ticket` consumed.
-  void Settle(Ticket ticket, bool accepted, NameSet& had);
+  // Visits the messages and failed sends that the commits up to `ticket` consumed, named as in Taken.
+  void Settle(Ticket ticket, bool accepted, absl::FunctionRef<void(const MessageName&, uint64_t last_tsn)> visit);
   // The last that was committed for each association of which a message was. A spool leaves those messages out.
   Checkpoints LastCheckpoints() const;
 
  private:
   struct Taken {
     mailbox::DeliveryNumber number;
-    MessageName name;  // all zero for a notice
-    uint64_t last_tsn = 0;
+    MessageName name;       // all zero for a notice
+    uint64_t last_tsn = 0;  // or the name of a SendFailed
     bool is_down = false;
     bool is_advice = false;
   };

@@ -237,8 +237,6 @@ struct ReleaseSpool {
   }
 };
 
-using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
-
 // Every instance gives this once a spool is on offer. The gateway keeps each connection's last.
 struct ReportCommits {
   static constexpr uint8_t kType = 17;
@@ -265,6 +263,8 @@ struct AskKept {
   uint32_t number = 0;  // the library's own count
   static void Fields(auto& self, auto&& visit) { visit(self.number); }
 };
+
+using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool, AskKept>;
 
 // The library knows that the lineage of this Role has ended, so the node must not serve it.
 struct LineageEnded {
@@ -507,7 +507,8 @@ struct Kept {
   static constexpr uint8_t kType = 64;
   uint32_t number = 0;
   std::vector<KeptLineage> lineages;
-  static void Fields(auto& self, auto&& visit) { visit(self.number, self.lineages); }
+  bool is_final = false;  // This is the primary, and every ended lineage that it knows of is sealed.
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.lineages, self.is_final); }
 };
 
 // Every successor will say the same.

@@ -18,10 +18,11 @@ struct Seal {
     uint32_t read = 0;            // how many are of the first kind
     LogStamp reach;               // If those that can be read fall short of this, something is missing.
     DeliveryNumber offered;       // see KeptLineage
+    Owners owners;                // likewise; only the latest seals keep them
     bool is_empty = false;        // They have nothing to give.
 
     static void Fields(auto& self, auto&& visit) {
-      visit(self.application, self.spools, self.read, self.reach, self.offered, self.is_empty);
+      visit(self.application, self.spools, self.read, self.reach, self.offered, self.owners, self.is_empty);
     }
   };
 
@@ -48,6 +49,9 @@ struct Seal {
 // The seals that a lineage knows. They outlast their spools, since a machine may return with a copy at any time.
 class Seals {
  public:
+  // A library asks only about the lineage that it last served, and remembers no more than this many.
+  static constexpr size_t kLatest = 16;
+
   // The first seal of a lineage holds, and changes only as it is released.
   bool IsNew(const Seal& seal) const {
     if (const Seal* const known = Find(seal.lineage)) return seal.is_released && !known->is_released;
@@ -58,6 +62,9 @@ class Seals {
     std::erase_if(all_, [&](const Seal& known) { return known.lineage == seal.lineage; });
     if (all_.size() == kMost) all_.erase(std::ranges::min_element(all_, {}, Age));
     all_.push_back(seal);
+    if (all_.size() > kLatest) {
+      for (Seal::Share& share : all_[all_.size() - kLatest - 1].shares) share.owners = {};
+    }
     has_unreleased_ = !std::ranges::all_of(all_, &Seal::is_released);
     ++changes_;
   }

@@ -190,7 +190,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
             return Outcome();
           },
           [&](const frame::AskCommits& question) { return PassOnReport(connections_, connection, question, outbox_); },
-          [&](const frame::AskKept& question) { return Answer(connection, question); },
+          [&](const frame::AskKept& question) { return AskSpools(connection, question); },
           [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
           [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
           [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
@@ -285,13 +285,8 @@ std::optional<Refusal> Server::Answer(const Connection& connection, const frame:
   return std::nullopt;
 }
 
-std::optional<Refusal> Server::Answer(const Connection& connection, const frame::AskKept& question) {
-  if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) return Refusal{Fault::kOverrun, "it reads no answers"};
-  outbox_.SendNow(connection.id, Encode(frame::Kept{question.number, spools_.List(connection.application).kept}));
-  return std::nullopt;
-}
-
 std::optional<Refusal> Server::AskSpools(Connection& connection, const frame::SpoolRequest& request) {
+  if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) return Refusal{Fault::kOverrun, "it reads no answers"};
   if (++connection.spool_requests > frame::kMaxSpoolRequests)
     return Refusal{Fault::kOverrun, "too many requests for spools"};
   spools_.Ask(connection.id, connection.application, request);

@@ -119,7 +119,6 @@ class Server {
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
-  std::optional<frame::Refusal> Answer(const Connection& connection, const frame::AskKept& question);
   std::optional<frame::Refusal> OnSetAside(const Connection& connection, const frame::SetAside& request);
   std::optional<frame::Refusal> OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
                                               std::span<Payload> payloads);

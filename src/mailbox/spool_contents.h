@@ -84,20 +84,43 @@ struct SpoolCount {
   static void Fields(auto& self, auto&& visit) { visit(self.messages, self.sends); }
 };
 
+// The latest instances that had owned a mailbox, or a share of it, as far as one whole copy knew.
+struct Owners {
+  struct Owner {
+    InstanceId instance;
+    RequestNumber last_request;  // that was carried out
+    bool is_deposed = false;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.instance, self.last_request, self.is_deposed); }
+  };
+
+  Epoch epoch;  // of the copy
+  std::vector<Owner> all;
+
+  const Owner* Find(InstanceId instance) const {
+    const auto owner = std::ranges::find(all, instance, &Owner::instance);
+    return owner == all.end() ? nullptr : &*owner;
+  }
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.all); }
+};
+
 // The pair has, or has had, an undamaged copy of an ended lineage that had offered an application its deliveries up to
 // `through`. So each of those is committed, or is in that lineage's spool.
 struct KeptLineage {
   Lineage lineage;
   DeliveryNumber through;
+  Owners owners;
+  // No later copy will count. So each send that this one has carried out is confirmed, is committed as failed, or is in
+  // the spool, and no other send is any of these.
+  bool is_sealed = false;
 
-  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.through); }
+  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.through, self.owners, self.is_sealed); }
 };
 
 // What a node has for one application.
 struct SpoolListing {
-  std::optional<Lineage> offer;  // whose spools the owner can read from this node now
-  bool waits = false;            // the machine has some spool, on offer or not
-  std::vector<KeptLineage> kept;
+  std::optional<Lineage> offer;     // whose spools the owner can read from this node now
+  bool waits = false;               // the machine has some spool, on offer or not
   std::vector<std::string> awaits;  // the absent machines for which a spool waits
 };
 

@@ -128,6 +128,7 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
     situation.view.hands_in_as = context_.config.other_names;
     situation.view.hands_in_as.push_back(MachineId::Of(context_.config.pair.side, context_.config.pair.machine));
   }
+  situation.has_listed_all = is_all_listed() && !context_.membership.has_remains();
   if (situation.store != nullptr && HasSpoolThatNobodyCanRead())
     situation.view.possible_owners = context_.config.sctp.Applications();
   coordinator_.Step(context_.watch.now(), situation);
@@ -285,7 +286,6 @@ mailbox::SpoolListing Spooler::List(const std::string& application) const {
   };
   return {.offer = coordinator_.Offer(application),
           .waits = std::ranges::any_of(last_report_.spools, waits),
-          .kept = coordinator_.Kept(application),
           .awaits = Awaited()};
 }
 

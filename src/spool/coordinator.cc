@@ -34,6 +34,7 @@ void Coordinator::OnReport(const Report& report) {
   const Decisions& decisions = report.decisions;
   decisions_.offers = decisions.offers;
   decisions_.awaited = decisions.awaited;
+  decisions_.are_all_sealed = decisions.are_all_sealed;
   if (!decisions.releases.empty() || report.releases_seen != releases_seen_) decisions_.releases = decisions.releases;
   if (!decisions.seals.empty()) decisions_.seals = decisions.seals;
   releases_seen_ = report.releases_seen;
@@ -46,17 +47,18 @@ void Coordinator::Step(Instant now, const Situation& situation) {
   const auto term = is_primary ? std::optional(std::pair(*situation.view.living, situation.epoch)) : std::nullopt;
   if (std::exchange(term_, term) != term) BeginTerm();
   if (situation.log != nullptr) Settle(situation);
+  if (situation.store != nullptr) FollowSeals(situation);
   may_settle_ = situation.log != nullptr;
   std::erase_if(asked_, [&](Asked& asked) {
-    if (!is_primary) Refuse(asked);
-    return !is_primary ||
+    const bool is_refused = !is_primary && !std::holds_alternative<frame::AskKept>(asked.request);
+    if (is_refused) Refuse(asked);
+    return is_refused ||
            std::visit([&](const auto& request) { return Advance(asked, request, situation); }, asked.request);
   });
   if (situation.log != nullptr) {
     Settle(situation);
     Forget(situation);
   }
-  if (situation.store != nullptr) FollowSeals(situation);
   TellShelf(now, situation);
 }
 
@@ -176,13 +178,26 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
   return true;
 }
 
+bool Coordinator::Advance(Asked& asked, const frame::AskKept& question, const Situation& situation) {
+  const bool are_all_sealed = decisions_.are_all_sealed || !situation.is_concerned;
+  frame::Kept kept{.number = question.number, .is_final = term_ && situation.has_listed_all && are_all_sealed};
+  for (const mailbox::Seal& seal : std::span(seals_.all()).last(std::min(seals_.all().size(), seals_.kLatest))) {
+    if (const mailbox::Seal::Share* const share = seal.Find(asked.application))
+      kept.lineages.push_back({seal.lineage, share->offered, share->owners, /*is_sealed=*/true});
+  }
+  for (const auto& [application, lineage] : unsealed_) {
+    if (application == asked.application) kept.lineages.push_back(lineage);
+  }
+  Bytes answer;
+  AppendRecord(answer, kept);
+  outlets_.application(asked.connection, answer);
+  return true;
+}
+
 void Coordinator::Refuse(const Asked& asked) {
-  const auto reading_of = []<typename Frame>(const Frame& request) -> uint32_t {
-    if constexpr (std::is_same_v<Frame, frame::ReleaseSpool>) {
-      return 0;
-    } else {
-      return request.reading;
-    }
+  const auto reading_of = [](const auto& request) -> uint32_t {
+    if constexpr (requires { request.reading; }) return request.reading;
+    return 0;
   };
   Bytes answer;
   AppendRecord(answer, frame::SpoolGone{std::visit(reading_of, asked.request)});
@@ -221,22 +236,6 @@ void Coordinator::TellShelf(Instant now, const Situation& situation) {
 std::optional<Lineage> Coordinator::Offer(const std::string& application) const {
   const auto offer = decisions_.offers.find(application);
   return may_settle_ && offer != decisions_.offers.end() ? std::optional(offer->second) : std::nullopt;
-}
-
-// Those that are sealed are the latest few, since a library has messages only of the lineage that it last served.
-std::vector<mailbox::KeptLineage> Coordinator::Kept(const std::string& application) const {
-  constexpr size_t kMostSealed = 16;
-  std::vector<mailbox::KeptLineage> kept;
-  for (const mailbox::Seal& seal : seals_.all()) {
-    if (const mailbox::Seal::Share* const share = seal.Find(application))
-      kept.push_back({seal.lineage, share->offered});
-  }
-  std::ranges::sort(kept, std::greater(), [](const mailbox::KeptLineage& each) { return RankOf(each.lineage); });
-  kept.resize(std::min(kept.size(), kMostSealed));
-  for (const auto& [owner, lineage] : unsealed_) {
-    if (owner == application) kept.push_back(lineage);
-  }
-  return kept;
 }
 
 }  // namespace hitless::spool

@@ -33,6 +33,7 @@ class Coordinator {
     mailbox::Recorder* log = nullptr;
     std::vector<MachineId> keepers;  // of a primary's log: see mailbox::Releases::keepers
     bool is_concerned = false;       // Some machine has spools, or may have. Otherwise the shelf is left alone.
+    bool has_listed_all = false;     // The shelf has reported on each copy of an ended lineage that this machine has.
   };
 
   Coordinator(mailbox::Outbox& gate, EventLog& log, Outlets outlets)
@@ -50,7 +51,6 @@ class Coordinator {
 
   std::optional<Lineage> Offer(const std::string& application) const;
   const std::set<MachineId>& awaited() const { return decisions_.awaited; }
-  std::vector<mailbox::KeptLineage> Kept(const std::string& application) const;
 
  private:
   struct Asked {
@@ -74,6 +74,7 @@ class Coordinator {
   bool Advance(Asked& asked, const mailbox::frame::OpenSpool& open, const Situation& situation);
   bool Advance(Asked& asked, const mailbox::frame::ReadSpool& read, const Situation& situation);
   bool Advance(Asked& asked, const mailbox::frame::ReleaseSpool& release, const Situation& situation);
+  bool Advance(Asked& asked, const mailbox::frame::AskKept& question, const Situation& situation);
   void Record(const Situation& situation, mailbox::SpoolReleased fact);
   void Refuse(const Asked& asked);
   void TellView();

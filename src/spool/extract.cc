@@ -24,6 +24,15 @@ std::vector<std::string> NamesOfMailboxes(const Copy& copy) {
   return names;
 }
 
+mailbox::Owners OwnersIn(const mailbox::Position& position, Epoch epoch) {
+  mailbox::Owners owners{.epoch = epoch};
+  if (position.owner != mailbox::InstanceId{}) owners.all.push_back({position.owner, position.last_request});
+  for (const mailbox::Seat& seat : position.seats) owners.all.push_back({seat.instance, seat.last_request});
+  for (const auto& [generation, seat] : position.former_seats)
+    owners.all.push_back({seat.instance, seat.last_request, /*is_deposed=*/true});
+  return owners;
+}
+
 }  // namespace
 
 std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
@@ -49,6 +58,7 @@ Extract::Extract(Copy copy, const std::string& application)
   head_.index = copy_.index();
   head_.loss_ends_at = copy_.loss_ends_at;
   head_.origin = {NamesOfMailboxes(copy_), releases.keepers(), releases.seals().all(), position.offered};
+  head_.origin->owners = OwnersIn(position, copy_.epoch);
   if (copy_.mailboxes->Find(application) == nullptr) return;
   const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);
   if (mailbox.lacks_deliveries()) head_.lacks_through = mailbox.before_first();

@@ -53,9 +53,11 @@ struct Origin {
   // What its last commits have consumed. The blocks have that too, in case a successor went on without those.
   mailbox::ReleasedNames last_committed;
   mailbox::SpoolCount last_committed_count;
+  mailbox::Owners owners;
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.applications, self.keepers, self.seals, self.offered, self.last_committed, self.last_committed_count);
+    visit(self.applications, self.keepers, self.seals, self.offered, self.last_committed, self.last_committed_count,
+          self.owners);
   }
 };
 
@@ -78,6 +80,7 @@ struct Head {
 
   std::span<const mailbox::Seal> seals() const { return origin ? origin->seals : std::span<const mailbox::Seal>(); }
   mailbox::DeliveryNumber offered() const { return origin ? origin->offered : summary.committed; }
+  mailbox::Owners owners() const { return origin ? origin->owners : mailbox::Owners(); }
   bool has_lost_some() const { return is_salvaged && loss_ends_at != 0U; }
   static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
   // Version 2.0.0 lacks these, so whatever carries a head appends them.

@@ -106,6 +106,7 @@ struct Decisions {
 
   std::map<std::string, Lineage> offers;  // by application
   std::set<MachineId> awaited;
+  bool are_all_sealed = false;
   std::vector<Release> releases;
   std::vector<mailbox::Seal> seals;
 };

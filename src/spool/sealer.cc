@@ -106,6 +106,7 @@ Seal::Share ShareOf(const std::string& application, const Selection& selection) 
   }
   if (selection.whole == nullptr) return share;
   share.reach = selection.reach;
+  share.owners = HeadOf(*selection.whole).owners();
   if (!selection.is_damaged) share.offered = HeadOf(*selection.whole).offered();
   return share;
 }
@@ -207,7 +208,8 @@ Decisions Sealer::Decide(const View& view, const HandedIn& handed_in) {
     if (spool.IsDue(view.living) && IsOfNoLineage(label.lineage))
       round.decisions.offers.try_emplace(label.application, label.lineage);
   }
-  if (unsealed != lineages.rend()) round.decisions.offers.clear();
+  round.decisions.are_all_sealed = unsealed == lineages.rend();
+  if (!round.decisions.are_all_sealed) round.decisions.offers.clear();
   return std::move(round.decisions);
 }
 

@@ -321,7 +321,7 @@ void Shelf::ReportSpools(Report& report) const {
     report.spools.push_back(StatusOf(spool.index, spool.state()));
     report.spools.back().is_late = disposal_.IsLate(spool.index);
     if (spool.index.is_whole() && disposal_.releases().seals().Find(lineage) == nullptr)
-      report.kept.push_back({application, {lineage, spool.index.head->offered()}});
+      report.kept.push_back({application, {lineage, spool.index.head->offered(), spool.index.head->owners()}});
   }
   for (const auto& [consignment, all] : is_copied) {
     if (all) report.copied.push_back(consignment);
@@ -330,8 +330,9 @@ void Shelf::ReportSpools(Report& report) const {
 
 Report Shelf::TakeReport() {
   Review();
+  const Decisions& last = report_.decisions;
   Report report = std::exchange(report_, {.seen = report_.seen,
-                                          .decisions = {report_.decisions.offers, report_.decisions.awaited},
+                                          .decisions = {last.offers, last.awaited, last.are_all_sealed},
                                           .releases_seen = report_.releases_seen});
   ReportSpools(report);
   report.incomplete = !collection_.is_loaded();

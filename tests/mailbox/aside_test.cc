@@ -75,7 +75,7 @@ TEST_F(SettingAside, ASkippedMessageReachesNoInstanceUntilItIsFedBack) {
   ASSERT_EQ(b().server.AsideOf("app")->FeedBack(bad.item.name), std::nullopt);
   EXPECT_NE(b().server.AsideOf("app")->FeedBack(bad.item.name), std::nullopt);
   Run();
-  EXPECT_THAT(owner.Drain(), ElementsAre("bad"));
+  EXPECT_THAT(owner.Drain(), ElementsAre("bad (seen?)"));
 }
 
 TEST_F(SettingAside, WhatThePrimaryNeverHeardGoesToItsSuccessor) {

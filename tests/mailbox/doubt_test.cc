@@ -4,6 +4,7 @@
 namespace hitless::mailbox::testing {
 namespace {
 
+using ::testing::HasSubstr;
 using ::testing::Not;
 
 // "one" waits in the owner's library.
@@ -86,7 +87,7 @@ TEST_F(SilentOwner, LeavesToTheSpoolWhatThePairHasKept) {
   PauseOverTheLineagesEnd();
   EXPECT_THAT(Wake(), IsEmpty());
   Run();
-  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "unknown accepted", "down 1 inbound?", "resumed ''"));
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "unknown accepted (seen?)", "down 1 inbound?", "resumed ''"));
 }
 
 TEST_F(SilentOwner, GetsFlaggedWhatMayBeTheLastCopy) {
@@ -95,6 +96,53 @@ TEST_F(SilentOwner, GetsFlaggedWhatMayBeTheLastCopy) {
   EXPECT_THAT(Wake(), IsEmpty());
   Run();
   EXPECT_THAT(owner.Receive(), ElementsAre("one (seen?)"));
+}
+
+// It has missed its deposition, and the twin has had the end of the association.
+class OwnerWhoseTwinHasTakenOver : public SilentOwner {
+ protected:
+  void EndTheLineageUnder(Application& twin) {
+    a().End(id);
+    Run();
+    ASSERT_THAT(twin.Drain(), Contains(HasSubstr("accepted")));
+    ASSERT_EQ(twin.Commit({}, "has all"), Status::kOk);
+    Run();
+    Kill(twin);
+    const Bytes wal = a().replica->log;
+    ColdStart();
+    SpoolOnPrimary(wal, /*exact=*/false);
+  }
+};
+
+TEST_F(OwnerWhoseTwinHasTakenOver, DoesNotGetASendBackWhoseNoticeThatHasCommitted) {
+  owner.silent = true;
+  EndTheLineageUnder(StartOwner({.auto_commit = false}));
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run(300ms);
+  EXPECT_THAT(owner.Drain(), ElementsAre("deposed", "resumed ''"));
+}
+
+TEST_F(OwnerWhoseTwinHasTakenOver, IsNotToldOfAnOwnershipThatItHadNotTaken) {
+  Kill(owner);
+  Application& paused = Start({.auto_commit = false});
+  Run(300ms);
+  ASSERT_TRUE(paused.core.readable());
+  paused.silent = true;
+  EndTheLineageUnder(StartOwner({.auto_commit = false}));
+  paused.silent = false;
+  paused.core.WatchSilence(now);
+  Run(300ms);
+  EXPECT_THAT(paused.Drain(), ElementsAre("resumed ''"));
+}
+
+TEST_F(SilentOwner, GetsItsSendsBackUnflaggedIfTheSealShowsNoLaterOwner) {
+  owner.silent = true;
+  const Bytes wal = a().replica->log;
+  ColdStart();
+  SpoolOnPrimary(wal, /*exact=*/false);
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "unknown accepted", "down 1 inbound?", "resumed ''"));
 }
 
 TEST_F(SilentOwner, DoubtsWhatWaitsAheadOfALostToo) {

@@ -5,6 +5,7 @@ namespace hitless::mailbox::testing {
 namespace {
 
 using client::Status;
+using ::testing::AllOf;
 using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::Not;
@@ -143,19 +144,55 @@ class RelayedSendWhoseNoticeIsCommitted : public WorkersNotices {
   }
 };
 
-TEST_F(RelayedSendWhoseNoticeIsCommitted, NeverComesBackToItsSenderUnflagged) {
+TEST_F(RelayedSendWhoseNoticeIsCommitted, DoesNotComeBackToItsSenderToo) {
   const Lines events = SendersEvents();
   EXPECT_THAT(events, Contains("lost"));
-  EXPECT_THAT(events, Not(Contains("unknown relayed")));
+  EXPECT_THAT(events, Not(Contains(HasSubstr("relayed"))));
 }
 
-// Fails with: it has come back twice
-TEST_F(RelayedSendWhoseNoticeIsCommitted, KnownBugDoesNotComeBackToItsSenderToo) {
-  EXPECT_THAT(SendersEvents(), Not(Contains(HasSubstr("relayed")))) << "it has come back twice";
+// The gateway has it, and the sender never hears so.
+TEST_F(WorkersNotices, RelayedSendThatWasNotSeenAcceptedComesBackOnce) {
+  ASSERT_EQ(first.Relay(seconds, "unheard"), Status::kOk);
+  Run(1ms);
+  ASSERT_EQ(first.Relay(seconds, "unread"), Status::kOk);
+  first.application->silent = true;
+  a().End(seconds);
+  Run();
+  ASSERT_THAT(second.Receive(), Contains(HasSubstr("unheard")));
+  ASSERT_TRUE(second.Commit({}));
+  Run();
+  LoseTheLineage();
+  first.application->silent = false;
+  Run(1s);
+  const Lines events = first.application->Drain();
+  EXPECT_THAT(events, Contains("unknown unread (seen?)"));
+  EXPECT_THAT(events, Not(Contains(HasSubstr("unheard"))));
 }
 
-// Fails with: it has come back twice
-TEST_F(WorkersNotices, KnownBugNoticeThatIsCommittedBesideAnOpenOneDoesNotComeBackToItsSenderToo) {
+TEST_F(WorkersNotices, RelayedSendWaitsForTheSealAndComesBackIfNoCopyHasIt) {
+  ASSERT_EQ(first.Relay(seconds, "relayed"), Status::kOk);
+  Settle();
+  b().roll = Roll({{.lineage = kFirst, .last = {{Side::kA}}}});
+  ColdStart();
+  Run(2s);
+  EXPECT_THAT(first.application->Drain(), AllOf(Contains("lost"), Not(Contains(HasSubstr("relayed")))));
+  b().GiveUp({Side::kA});
+  Run(1s);
+  EXPECT_THAT(first.application->Drain(), Contains("unknown relayed (seen?)"));
+}
+
+TEST_F(WorkersNotices, SpoolLeavesOutANoticeWhoseCommitWasWrittenOff) {
+  ASSERT_EQ(first.Relay(seconds, "relayed"), Status::kOk);
+  Settle();
+  a().End(seconds);
+  Run();
+  ASSERT_THAT(second.Receive(), Contains(HasSubstr("relayed")));
+  ASSERT_TRUE(second.Commit({}));
+  LoseTheLineage();
+  EXPECT_EQ(CountNoticesOf("relayed"), 0);
+}
+
+TEST_F(WorkersNotices, NoticeThatIsCommittedBesideAnOpenOneDoesNotComeBackToItsSenderToo) {
   for (const char* text : {"committed", "open"}) ASSERT_EQ(first.Relay(seconds, text), Status::kOk);
   Settle();
   Kill(*std::exchange(second.application, nullptr));
@@ -169,9 +206,8 @@ TEST_F(WorkersNotices, KnownBugNoticeThatIsCommittedBesideAnOpenOneDoesNotComeBa
   Start({.worker = true});
   Run(300ms);
   ASSERT_THAT(first.application->Receive(1), ElementsAre("deposed"));
-  ColdStart();
-  Run(100ms);
-  EXPECT_THAT(first.application->Drain(), Not(Contains(HasSubstr("committed")))) << "it has come back twice";
+  LoseTheLineage();
+  EXPECT_EQ(CountNoticesOf("committed"), 0);
 }
 
 TEST_F(WorkersNotices, RelayedSendThatHasFailedAtItsSenderDoesNotComeBackAgainAtTheLoss) {

@@ -100,12 +100,12 @@ TEST_F(WorkersSpool, WaitsForAWorkerThatTakesSecondsOverEachOfItsLastMessages) {
   EXPECT_THAT(ReadSpool(), IsEmpty());
 }
 
-TEST_F(WorkersSpool, HasTheMessagesOfAWorkerThatHangsAndThatGetsThemFlagged) {
+TEST_F(WorkersSpool, HasTheMessagesOfAWorkerThatHangsAndThatLeavesThemToIt) {
   a().replica->Arrive(seconds, "unread");
   Run();
   Application& hung = *std::exchange(second.application, nullptr);
   EXPECT_EQ(Line(LoseAllBut(a().replica->log, /*exact=*/true, 11s).back()), "unread (seen?)");
-  EXPECT_THAT(hung.Receive(), Contains("unread (seen?)"));
+  EXPECT_THAT(hung.Receive(), ElementsAre("lost", "down 1 inbound?", "resumed ''"));
 }
 
 TEST_F(WorkersSpool, IsNotHeldUpByAWorkerThatHasDied) {

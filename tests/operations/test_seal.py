@@ -87,7 +87,6 @@ def test_an_export_says_that_it_may_not_be_the_latest(make_site: Callable[..., S
     ]
 
 
-@pytest.mark.xfail(shows="it has lost its flag")
 def test_a_marked_message_is_flagged_when_it_is_fed_back(make_site: Callable[..., Site]) -> None:
     site = make_site()
     operator = Operator(site)

@@ -63,8 +63,8 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   bool has_old_mate = false;
   uint64_t wal_room = 0;
   uint64_t most_fetched_in_memory = 0;
-  std::vector<KeptLineage> kept;              // as it tells every application
-  std::vector<std::string> awaited_machines;  // likewise
+  std::vector<KeptLineage> kept;              // as if its shelf had such copies
+  std::vector<std::string> awaited_machines;  // as it tells every application
   // The other machine, while the two can reach each other.
   Gateway* mate = nullptr;
   bool cut_off = false;  // from its mate and the arbiter

@@ -65,6 +65,8 @@ void Coordinator::Step(Instant now, const Situation& situation) {
 // The marks were those of another gate.
 void Coordinator::BeginTerm() {
   settlement_.reset();
+  releases_told_ = {};
+  releases_saved_at_.reset();
   may_forget_ = true;
   decisions_ = {};
   for (Asked& asked : asked_) asked = {asked.connection, std::move(asked.application), std::move(asked.request)};
@@ -207,11 +209,16 @@ void Coordinator::Refuse(const Asked& asked) {
 bool Coordinator::wants_turn() const {
   if (!term_) return false;
   const auto has_passed = [&](const Asked& asked) { return asked.mark && *asked.mark <= gate_.passed(); };
+  if (releases_saved_at_ && *releases_saved_at_ <= gate_.passed()) return true;
   return (may_settle_ && settlement_ && settlement_->mark <= gate_.passed()) || std::ranges::any_of(asked_, has_passed);
 }
 
 void Coordinator::TellShelf(Instant now, const Situation& situation) {
   view_ = situation.view;
+  if (releases_saved_at_ && *releases_saved_at_ <= gate_.passed()) {
+    releases_saved_at_.reset();
+    outlets_.shelf(ReleasesSaved{});
+  }
   // The shelf's copy would keep forgotten names in memory.
   const bool has_forgotten =
       situation.store != nullptr && situation.store->releases().pieces().size() < std::get<2>(releases_told_);
@@ -227,6 +234,7 @@ void Coordinator::TellShelf(Instant now, const Situation& situation) {
       outlets_.shelf(Released{*view_.living, std::make_shared<const mailbox::Releases>(releases)});
       releases_told_ = version;
       releases_told_at_ = now;
+      if (term_) releases_saved_at_ = gate_.Mark();
       is_shelf_waiting_ = is_shelf_waiting_ && releases.settled() < releases.last();
     }
   }

@@ -98,6 +98,7 @@ class Coordinator {
   // How many releases were settled, their pieces, and the changes of the seals.
   std::tuple<std::optional<Lineage>, uint64_t, size_t, uint64_t> releases_told_;
   Instant releases_told_at_ = kLongAgo;
+  std::optional<GateMark> releases_saved_at_;  // on a primary, until it has been told of that too
 
   // What it has last reported.
   Decisions decisions_;

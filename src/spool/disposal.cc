@@ -23,6 +23,7 @@ bool IsCovered(const Index& index, const mailbox::Seal& seal) {
 
 void Disposal::OnReleases(std::shared_ptr<const mailbox::Releases> releases) {
   releases_ = std::move(releases);
+  are_saved_ = false;
   advanced_.clear();
   if (!filters_.empty()) outdated_filters_ = std::exchange(filters_, {});
 }
@@ -48,19 +49,22 @@ bool Disposal::IsFinished(const Label& label, SpoolDigest edition) const {
   });
 }
 
+bool Disposal::IsSure(SpoolDigest edition) const {
+  return are_saved_ || finished_.contains(edition) || collection_.removals().contains(edition);
+}
+
 bool Disposal::WasRemoved(SpoolDigest edition) const {
   return collection_.removals().contains(edition) || HasMark(*releases_, {}, edition);
 }
 
 bool Disposal::IsSpent(const Index& index) const {
   const mailbox::Seal* const seal = releases_->seals().Find(index.label.lineage);
-  return index.is_spent() || IsFinished(index.label, index.Edition()) ||
-         (seal != nullptr && seal->is_released && IsCovered(index, *seal));
+  return IsFinished(index.label, index.Edition()) || (seal != nullptr && seal->is_released && IsCovered(index, *seal));
 }
 
 bool Disposal::IsLate(const Index& index) const {
   const mailbox::Seal* const seal = releases_->seals().Find(index.label.lineage);
-  if (seal == nullptr || IsCovered(index, *seal)) return false;
+  if (seal == nullptr || IsCovered(index, *seal) || IsSpent(index)) return false;
   return seal->is_released || !IsPartOf(*seal, index.label);
 }
 
@@ -69,7 +73,8 @@ void Disposal::Step() {
   for (const auto& [id, spool] : collection_.spools()) ids.push_back(id);
   for (const SpoolId id : ids) {
     Spool& spool = *collection_.Find(id);
-    spool.is_finished = spool.is_finished || IsSpent(spool.index);
+    spool.is_finished = spool.is_finished || spool.index.is_spent() ||
+                        (IsSpent(spool.index) && (IsSure(spool.index.Edition()) || IsSure(DigestOf(Mark::kRead, id))));
     if (const std::optional<Permit> permit = PermitRemoval(proof::OwnersWord{spool.is_finished}); !permit) {
       if (advanced_.insert(spool.serial).second) AdvanceCursor(spool);
     } else {

@@ -7,6 +7,9 @@ namespace hitless::spool {
 
 // Carries out on one machine what the log says has been released. It moves the cursors, and removes each spool that has
 // been read to its end, or that a seal shows to have nothing more.
+//
+// A file that goes before the log which says so is saved would count as lost after a power cut. Only the primary knows
+// when that is, so the other machines remove a spool on its word.
 class Disposal {
  public:
   Disposal(Collection& collection, EventLog& log) : collection_(collection), log_(log) {}
@@ -14,9 +17,11 @@ class Disposal {
   const mailbox::Releases& releases() const { return *releases_; }
   const ReleaseFilter& FilterOf(const Label& label);  // good until the next OnReleases or Step
   void OnReleases(std::shared_ptr<const mailbox::Releases> releases);
+  void OnSaved() { are_saved_ = true; }
   // Another machine has learnt so from the log, or from its operator.
   void OnFinished(SpoolDigest edition);
   bool IsFinished(const Label& label, SpoolDigest edition) const;
+  bool IsSure(SpoolDigest edition) const;      // of one that is finished: no failure can undo that
   bool WasRemoved(SpoolDigest edition) const;  // by an operator
   // After any of those, and after any change to the collection.
   void Step();
@@ -31,6 +36,7 @@ class Disposal {
   Collection& collection_;
   EventLog& log_;
   std::shared_ptr<const mailbox::Releases> releases_ = std::make_shared<mailbox::Releases>();
+  bool are_saved_ = false;
   // By application and lineage. One that has not been asked for between two versions of the releases is dropped.
   using Filters = std::map<std::pair<std::string, uint64_t>, ReleaseFilter>;
   Filters filters_;

@@ -61,6 +61,9 @@ struct Released {
   std::shared_ptr<const mailbox::Releases> releases;
 };
 
+// The last of those have passed the primary's gate, so whatever is left of this lineage will have them.
+struct ReleasesSaved {};
+
 // From the owner of an application's mailbox.
 struct Request {
   ConnectionId connection;
@@ -93,7 +96,7 @@ struct GiveUp {
   MachineId machine;
 };
 
-using Order = std::variant<Keep, View, Released, Request, Call, Reply, Inspect, Discard, GiveUp>;
+using Order = std::variant<Keep, View, Released, ReleasesSaved, Request, Call, Reply, Inspect, Discard, GiveUp>;
 
 using LineagesOfApplications = std::set<std::pair<std::string, uint64_t>>;
 

@@ -266,7 +266,7 @@ exchange::Message Shelf::Answer(exchange::Message heard) {
     if (listed.on_disk) on_their_disk.insert(listed.edition);
     if (view_.standing == Standing::kOutsider) continue;
     if (IsReplaced(listed, view_) || disposal_.IsFinished(listed.label, listed.edition)) {
-      finished.push_back(listed.edition);
+      if (IsReplaced(listed, view_) || disposal_.IsSure(listed.edition)) finished.push_back(listed.edition);
     } else if (listed.label.lineage != view_.living && fetcher_.Lacks(listed)) {
       lacking.push_back(listed);
     }

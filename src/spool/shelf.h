@@ -36,6 +36,7 @@ class Shelf {
   void On(const Keep& keep);
   void On(const View& view);
   void On(Released& released);
+  void On(const ReleasesSaved&) { disposal_.OnSaved(); }
   void On(const Request& request);
   void On(const Call& call);
   void On(const Reply& reply);

@@ -267,9 +267,8 @@ TEST_F(Sealing, FileThatGoesMissingEverywhereIsDamagedAndTheOlderCopyFillsIn) {
   EXPECT_THAT(Read(), Contains("one"));
 }
 
-// The file goes as soon as the log says that its release is settled, and before that fact is on a disk.
-// Fails with: nothing was lost
-TEST_F(Sealing, KnownBugSpoolIsNotCalledDamagedIfItsPrimaryDiesJustAfterTheRelease) {
+// The log says that the release is settled, and that fact is on no disk.
+TEST_F(Sealing, SpoolIsNotCalledDamagedIfItsPrimaryDiesJustAfterTheRelease) {
   constexpr Lineage kLast{.cluster_id = 1, .first_epoch = {9}};
   SetRoll({.lineage = kFirst, .last = {kB}});
   SpoolHere(Named(latest, {kB}), 20);
@@ -294,6 +293,24 @@ TEST_F(Sealing, KnownBugSpoolIsNotCalledDamagedIfItsPrimaryDiesJustAfterTheRelea
   Succeed();
   Run(2s);
   EXPECT_THAT(application->Receive(), Not(Contains(EndsWith("damaged")))) << "nothing was lost";
+}
+
+TEST_F(Sealing, NeitherMachineRemovesASpoolBeforeItsReleaseIsSaved) {
+  ReturnWith(latest, 20);
+  application->Receive();
+  ASSERT_THAT(Read(), Contains("two"));
+  b().gate_shut = true;
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run(20ms);
+  b().gate_shut = false;
+  b().Turn(now);
+  b().gate_shut = true;
+  Run(2s);
+  EXPECT_THAT(a().spools(), SizeIs(1));
+  EXPECT_THAT(b().spools(), SizeIs(1));
+  b().gate_shut = false;
+  Run(200ms);
+  EXPECT_EQ(CountFiles(), 0U);
 }
 
 // The second lineage's primary recorded the release alone, and its mate has begun a third.

@@ -111,7 +111,8 @@ Seal::Share ShareOf(const std::string& application, const Selection& selection) 
   return share;
 }
 
-// Only copies of one branch, with their indexes, say what another copy can have.
+// Only copies of one branch, with their indexes, say what another copy can have. A partial one may lack what the copy
+// of a machine that was given up has.
 void NoteWhatItCovers(const Copies& copies, Seal& seal) {
   for (const Spool* spool : copies) {
     if (!spool->index.is_whole() || spool->index.stamp() <= seal.covers || HeadOf(*spool).index == 0) continue;
@@ -123,7 +124,7 @@ void NoteWhatItCovers(const Copies& copies, Seal& seal) {
       seal.covers = {};
       return;
     }
-    seal.covers = std::max(seal.covers, spool->index.stamp());
+    if (!seal.has_given_up) seal.covers = std::max(seal.covers, spool->index.stamp());
   }
 }
 

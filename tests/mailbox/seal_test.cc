@@ -201,6 +201,23 @@ TEST_F(Sealing, MachineThatWasGivenUpReturnsWithASpoolThatIsKeptAndNeverOffered)
   }
 }
 
+// The snapshot of a catch-up had not got to the chunks that wait behind a hole.
+TEST_F(Sealing, PartialCopyDoesNotStandForThatOfAMachineThatWasGivenUp) {
+  Bytes partial;
+  AppendRecord(partial, PositionRestated{"app", a().replica->mailboxes.PositionOf("app")});
+  a().replica->ArriveBehindHole(id, "held");
+  const Bytes with_held = Named(a().replica->log, {kA});
+  SpoolHere(latest, 20);
+  SpoolHere(Named(partial, {kA, kB}), 30, /*is_partial=*/true);
+  GiveUp(kA);
+  application->Receive();
+  Read();
+  Release();
+  ReturnWith(with_held, 25);
+  ASSERT_THAT(b().spools(), SizeIs(1));
+  EXPECT_TRUE(b().spools().front().is_late);
+}
+
 TEST_F(Sealing, GivingUpOutlastsARestartWhileAnotherMachineIsAwaited) {
   SpoolHere(Named(stale, {kB, kSpare}), 20);
   GiveUp(kA);

@@ -132,6 +132,7 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
   if (situation.store != nullptr && HasSpoolThatNobodyCanRead())
     situation.view.possible_owners = context_.config.sctp.Applications();
   coordinator_.Step(context_.watch.now(), situation);
+  CallAwaited();
   LogWait();
 }
 
@@ -251,6 +252,20 @@ std::optional<std::string> Spooler::GiveUp(const std::string& name) {
                              fmt::format("An operator has given up machine {}, so no spool waits for it.", name));
   coordinator_.Pass(spool::GiveUp{*machine});
   return std::nullopt;
+}
+
+// An idle spare with an empty disk hears of a wait only from the record. If that was put back, only the copies name it.
+void Spooler::CallAwaited() {
+  constexpr size_t kMostAtOnce = 4;  // They keep the record small. The others follow as these hand in.
+  std::vector<MachineId> unaware;
+  for (const MachineId& machine : Absent()) {
+    const pair::Record& record = *context_.arbiter.record();
+    const bool holds_side = machine == HolderOf(Other(context_.config.pair.side));
+    if (!holds_side && !record.roll.known.MayAwait(machine, record.lineage) && unaware.size() < kMostAtOnce)
+      unaware.push_back(machine);
+  }
+  if (context_.arbiter.SetAwaited(std::move(unaware)) && context_.membership.primary() != nullptr)
+    context_.membership.primary()->RequestRenewal();
 }
 
 void Spooler::LogWait() {

@@ -84,6 +84,7 @@ class Spooler {
   bool RollHasEndedLineage() const;
   bool HearsHolder() const;  // of the other side
   std::set<MachineId> Absent() const;
+  void CallAwaited();
   void LogWait();
   MachineId HolderOf(Side side) const;
   std::string NameOf(const MachineId& machine) const;

@@ -54,6 +54,8 @@ class Arbiter {
 
   // The spools of these lineages have been released, so the next swap takes them off the roll.
   void SetReleased(std::vector<Lineage> lineages) { released_ = std::move(lineages); }
+  // For the next swap too. Returns whether that is news.
+  bool SetAwaited(std::vector<MachineId> machines) { return std::exchange(awaited_, machines) != machines; }
 
   std::optional<ArbiterRequest> PollRequest();
   const std::optional<ArbiterRequest>& proposal() const { return proposal_; }  // a swap that has yet to be polled
@@ -147,6 +149,7 @@ class Arbiter {
 
   Reading trusted_;
   std::vector<Lineage> released_;
+  std::vector<MachineId> awaited_;
   bool unconfirmed_ = false;
   std::optional<Reading> after_reset_;
   AwakeTime stray_changed_at_ = kLongAgoAwake;

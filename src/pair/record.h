@@ -58,6 +58,7 @@ struct EpochEnds {
 // It travels like EpochEnds, and may be lost like them. See roll_keeping.h.
 struct RollOfRecord {
   Roll known;
+  std::vector<MachineId> awaited;  // by the primary's spools, though `known` would not make them call
 
   friend bool operator==(const RollOfRecord&, const RollOfRecord&) { return true; }
 };
@@ -127,7 +128,8 @@ struct Reading {
   // Whether a spool may be waiting for the machine that has those names.
   bool MayAwait(std::span<const MachineId> names) const {
     return record && std::ranges::any_of(names, [&](const MachineId& name) {
-             return record->roll.known.MayAwait(name, record->lineage);
+             return record->roll.known.MayAwait(name, record->lineage) ||
+                    std::ranges::count(record->roll.awaited, name) > 0;
            });
   }
   friend bool operator==(const Reading&, const Reading&) = default;

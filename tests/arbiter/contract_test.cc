@@ -109,9 +109,11 @@ TEST_P(ArbiterTest, KeepsWhereEachEpochEnded) {
 
 TEST_P(ArbiterTest, KeepsTheRoll) {
   pair::Record record = RecordOfEpoch(3);
-  record.roll = {Roll({{{7, {2}, {5, 6}}, {{3}, uint64_t{1} << 40}, {{Side::kB}, {.name = "spare"}}, {{Side::kA}}}})};
+  record.roll = {Roll({{{7, {2}, {5, 6}}, {{3}, uint64_t{1} << 40}, {{Side::kB}, {.name = "spare"}}, {{Side::kA}}}}),
+                 {{.name = "idle"}}};
   Must(TrySwap(*arbiter_, empty_, record));
   EXPECT_EQ(Must(Client("pair")->Read()).record.value().roll.known, record.roll.known);
+  EXPECT_EQ(Must(Client("pair")->Read()).record.value().roll.awaited, record.roll.awaited);
 }
 
 TEST_P(ArbiterTest, WipedItHasANewIdentityAndRefusesTheOldOnesSwaps) {
@@ -217,7 +219,8 @@ TEST_P(ArbiterTest, TheLargestRecordFits) {
   record.former = {record.lineage, record.wal};
   record.epoch_ends.stamps.assign(pair::EpochEnds::kMostKept, {Epoch{100000}, UINT64_MAX});
   const std::vector<MachineId> machines(4, {.name = std::string(64, 'e')});
-  record.roll = {Roll(std::vector<Roll::Entry>(16, {record.lineage, {{100000}, UINT64_MAX}, machines, machines}))};
+  record.roll = {Roll(std::vector<Roll::Entry>(16, {record.lineage, {{100000}, UINT64_MAX}, machines, machines})),
+                 {machines.begin(), machines.begin() + 4}};
   const auto arbiter = Must(Connect(config));
   EXPECT_EQ(Must(TrySwap(*arbiter, Must(arbiter->Read()), record)).record, record);
 }

@@ -52,6 +52,20 @@ TEST_F(LonePrimarysLineage, WaitsForTheMateIfTheArbiterWasWiped) {
   EXPECT_FALSE(has_offered[Index(Side::kA)]);
 }
 
+// As if the copy's keepers named it, and the arbiter had been put back to before its time.
+TEST_F(LonePrimarysLineage, AsksForASpareThatItAwaitsThoughTheRollLacksThat) {
+  const std::vector<MachineId> spare = {{.name = "spare"}};
+  const Lineage ended = pair.arbiter().record.value().lineage;
+  alter_view = [&](spool::View& view) { view.custody.roll = Roll({{.lineage = ended, .last = spare}}); };
+  pair.PowerOff(Side::kA);
+  Boot(Side::kA);
+  ASSERT_THAT(AwaitedBy(Side::kA), ElementsAre("spare"));
+  EXPECT_TRUE(pair.arbiter().MayAwait(spare));
+  ASSERT_EQ(pair.GiveUp(Side::kA, "spare"), std::nullopt);
+  RunFor(1s);
+  EXPECT_FALSE(pair.arbiter().MayAwait(spare));
+}
+
 // A node says nothing of custody until its shelf reports files, which a slow disk does late.
 TEST_F(LonePrimarysLineage, IsNotSealedBeforeTheShelfIsToldWhoKeptIt) {
   alter_view = [](spool::View& view) {

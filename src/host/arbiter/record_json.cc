@@ -111,7 +111,8 @@ NamedRecord Decode(const Json& json) {
   }
   record.holders.vacant = json.value("vacant", false);
   record.knocked = json.value("knocked", false);
-  record.roll = {RollFromJson(json.value("roll", Json::array()), named.machines)};
+  record.roll = {RollFromJson(json.value("roll", Json::array()), named.machines),
+                 MachinesFromJson(json.value("awaited", Json::array()), named.machines)};
   record.skipped = {json.value("skipped", uint32_t{0}), json.value("skipped_in_all", uint32_t{0})};
   for (const Json& end : json.value("epoch_ends", Json::array()))
     record.epoch_ends.stamps.push_back({Epoch{end.at(0).get<uint32_t>()}, end.at(1).get<uint64_t>()});
@@ -146,6 +147,7 @@ std::string ToJson(const NamedRecord& named) {
   if (record.holders.vacant) json["vacant"] = true;
   if (record.knocked) json["knocked"] = true;
   if (!record.roll.known.entries().empty()) json["roll"] = RollToJson(record.roll.known, machines);
+  if (!record.roll.awaited.empty()) json["awaited"] = MachinesToJson(record.roll.awaited, machines);
   if (record.skipped.before_lineage != 0) json["skipped"] = record.skipped.before_lineage;
   if (record.skipped.in_all != 0) json["skipped_in_all"] = record.skipped.in_all;
   for (const pair::LogStamp& end : record.epoch_ends.stamps)

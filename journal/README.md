@@ -29,6 +29,9 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [cost-of-the-redesigns](cost-of-the-redesigns.md): What these designs cost, and where the speed work begins.
 - [breaking-the-seal](breaking-the-seal.md) and [breaking-the-receipts](breaking-the-receipts.md): What testers who had not written them found.
 - [changed-tests-3.0.0](changed-tests-3.0.0.md): The tests that changed, and who checked them.
+- [sends-in-doubt](sends-in-doubt.md): A send whose notice another owner may have had waits for the seal.
+- [closing-the-seal](closing-the-seal.md): The last wrong answers of spools.
+- [changed-tests-3.0.0-closing](changed-tests-3.0.0-closing.md): The tests that changed with those two.
 - [open-after-the-redesigns](open-after-the-redesigns.md): The causes of what is still open, and the leads.
 
 ## Earlier decisions

@@ -65,3 +65,7 @@ The threads `shards`, `packets`, `streams` and `clients` became [`pool`](one-poo
 | `StarvedPacketThread.*`, `GatewayTest.LoopThatWaitsForAHungHelperStillSleeps` | The same limits. They first give the worker a reason to wake, since the loop now sends 50 packets itself. |
 | `StreamThreadTest.*` | `LoanTest.*`. A stream is no longer abandoned to its thread: the loop takes it back, and writes the rest. |
 | `PacketThreads.AnotherThreadHelpsOnlyWhenAllAreBehindAndTheLeaseHolds` | Gone with that rule. `PacketsWaitWhileALapsedLease...` covers the lease. |
+
+## The last wrong answers (not yet checked by another)
+
+They have [a list of their own](changed-tests-3.0.0-closing.md).

@@ -51,7 +51,7 @@ add_test(NAME sim.serves_through_nats_and_firewalls COMMAND hitless-sim --class 
          "wall: stopped a packet to a peer" "wall: rejected a heartbeat" "wall: stopped a packet to a gateway")
 add_test(NAME sim.survives_races COMMAND hitless-sim --class races --seeds 150)
 add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
-add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60 --listed 56)
+add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60)
 add_test(NAME sim.keeps_workers_through_several_faults COMMAND hitless-sim --class crews --seeds 150)
 add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spares --seeds 150 --reach
          "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
@@ -99,7 +99,7 @@ add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-s
          "load: a slow link was shown")
 add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --class storms --seeds 60 --reach
          "load: packets waited" "event: starved" "event: overloaded")
-add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slow-cores --seeds 60 --listed 56
+add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slow-cores --seeds 60
          --known-bug "packets go on waiting for longer than the peers' timers")
 add_test(NAME sim.known_bug_choked_link COMMAND hitless-sim --class chokes --seeds 50 --known-bug " stalled for ")
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --settings varied --seed 2208 --seeds 40
@@ -132,13 +132,8 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 
 # Each of these has one known seed. If a change of the core makes that pass, see whether the trace still has its history.
 add_test(NAME sim.calls_no_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --mid-upgrade --seed 2707081292)
-add_test(NAME sim.known_bug_needless_damaged COMMAND hitless-sim --class disks --seed 3100000498
-         --known-bug "a spool is damaged, though no disk is")
 add_test(NAME sim.known_bug_needless_damaged_on_narrow_disks COMMAND hitless-sim --class disks --settings varied --seed 197
          --known-bug "a spool is damaged, though no disk is")
-add_test(NAME sim.known_bug_empty_spare_is_awaited COMMAND hitless-sim --class medley --seed 56
-         --known-bug "a spool has not been released")
-add_test(NAME sim.known_bug_stall_on_slow_cores COMMAND hitless-sim --class slow-cores --seed 56 --known-bug " stalled for ")
 add_test(NAME sim.known_bug_takeover_in_a_storm COMMAND hitless-sim --class storms --settings varied --mid-upgrade --seed 1611
          --known-bug " stalled for ")
 add_test(NAME sim.sees_a_fault_behind_a_half_open_association COMMAND hitless-sim --class churn --settings varied --mid-upgrade --seed 4924)

@@ -325,7 +325,8 @@ struct Deposed {};
 // More has failed than the pair can hide, and every association has ended. SendFailed and Down follow for all that this
 // instance knows of, and need no commit. Keep what a Commit has returned kOk for, and wait for Resumed: the messages
 // that no Commit covered come again from the spool. Lost is never in one batch with the messages before it.
-// A worker that is between two generations gets it after its Deposed, and then only the SendFailed.
+// A worker that is between two generations gets it after its Deposed, and then nothing more.
+// Relayed sends, and those from before a Deposed, come with the spool. If that lacks one, it comes when that is clear.
 // With twins or workers only an accepted commit is sure: another instance may have taken over unheard of, and have the
 // same.
 struct Lost {};
@@ -346,7 +347,7 @@ struct Spooled {
   // so. Otherwise messages may be missing, and another instance may have had some.
   bool exact = false;
   bool late = false;     // another spool of this lineage may have been read, with later messages of the same streams
-  bool damaged = false;  // some of it cannot be read
+  bool damaged = false;  // some of it cannot be read, or may be missing
 };
 
 // What was left of a lost lineage cannot be read yet, because a machine that is away may have a later copy. Live
@@ -431,8 +432,8 @@ struct Event {
   std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
                PathChanged, Reachability, WalResumed, TableChanged, SpoolWaits>
       what;
-  bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
-  uint64_t sequence = 0;    // grows from one event of an association to the next; zero in the notices that follow Lost
+  bool maybe_seen = false;  // It was fed back, or another instance may have had it and is not known to have committed it.
+  uint64_t sequence = 0;    // grows from one event of an association to the next; zero in those that need no commit
 
   template <typename T>
   const T* As() const {

@@ -1,0 +1,11 @@
+# The tests that changed with the last wrong answers
+
+| test | before | now |
+| --- | --- | --- |
+| Four expected failures: `*DoesNotComeBackToItsSenderToo` (two), `*DiesJustAfterTheRelease`, `*_is_flagged_when_it_is_fed_back` | They failed. | They pass. `NoticeThatIsCommittedBesideAnOpenOne*` now leaves a copy of the lineage, and counts the notices in the spool too. With no copy at all, nobody can know of the commit. |
+| `RelayedSendWhoseNoticeIsCommitted.NeverComesBackToItsSenderUnflagged` | It allowed a flagged repeat. | Deleted, since its neighbour allows none. |
+| `SilentOwner.LeavesToTheSpoolWhatThePairHasKept`, `ASkippedMessageReachesNoInstanceUntilItIsFedBack` | The notice, and the fed message, had no flag. | They have it. `GetsItsSendsBackUnflaggedIfTheSealShowsNoLaterOwner` is new. |
+| `WorkersSpool.HasTheMessagesOfAWorkerThatHangs*` | The hung worker got its message too, flagged, because the tests' gateway said that it had kept nothing. | That gateway gives the real answer, so the message comes once. |
+| The simulator's ledger | A living writer had to get each unconfirmed send back from its library. | A relayed send, or one from before a deposition, may be released from a spool instead. No loss is excused by that. New: a notice that was committed must not come back unflagged, nor at all for such a send while the disks are intact. |
+| `sim.known_bug_empty_spare_is_awaited` | One seed, since redrawn. | `AsksForASpareThatItAwaitsThoughTheRollLacksThat` scripts it, and `sim.survives_medleys` judges all of its seeds again. |
+| `sim.known_bug_stall_on_slow_cores` | One seed stalled. | Deleted. It was only redrawn, so its row stays. `sim.known_bug_storms_on_slow_cores` judges that seed again. |

@@ -1,0 +1,44 @@
+# A send whose notice another owner may have had waits for the seal
+
+When a lineage ends, the library no longer returns its relayed sends, and those of its earlier ownerships, at once. It waits for the seal, leaves to the spool each one that the sealed copy had carried out, and returns only the others.
+An owner that was silent first asks the next primary whether it had been deposed, and if so it gets `Deposed` and not `Lost`.
+
+## The problem
+
+Such a send's failure goes to whoever owns its association. The sender keeps a copy in case every disk is lost, and frees it when an inquiry says that the notice is committed. If the lineage ended before that inquiry, the sender returned the send too.
+Random overlapping faults showed it in 4 of about 120 runs, with every disk intact. While I scripted those, three more ways to the same repeat turned up.
+
+| history | what came twice |
+| --- | --- |
+| A paused owner missed its deposition, and its twin committed the notices. | Each of its own sends came back after `Lost`, **unflagged**. If it had not yet taken its `Resumed`, it was also told of associations that the twin had seen end. |
+| A worker relayed a send and fell silent before it heard of the acceptance. | The same as above, and no inquiry could have known. |
+| A worker committed a notice as the lineage ended, so that no gateway had the commit. | The spool gave it again, since the reports named only messages. |
+
+All but the last have one cause: the library took its own record for the truth, where only the latest copy knows.
+
+## The options
+
+| option | outcome |
+| --- | --- |
+| Hold the notice back until its sender has freed its copy. | Rejected. A silent sender would hold up another worker's association, and to give up on it brings the bug back. |
+| Always leave them to the spool. | Rejected. They are the last copies if the disks are lost, and the simulator demands that a living sender gets them. |
+| Put them into the `CommitReport`, and let the spool's reader merge them. | Rejected. No spool is offered if nothing is left of the lineage, and a report has a limit. |
+| Compare a log index or a count of requests from `Accepted` with the seal's. | Rejected. It says nothing of a send whose acceptance was never heard, and an older epoch's copy can have a higher count. |
+| **The seal lists each recent owner's last request.** | Chosen. The mailbox had that list already, for depositions. It is exact for accepted and unaccepted sends alike, and the data path has no new field. |
+
+A copy that is not sealed never makes the library drop a send: a deposed primary's may have requests that its successor lacked. It does count as evidence of a deposition, if it is of the owner's latest epoch.
+`AskKept` now goes to the spools' coordinator like the other requests, so the server no longer copies that list for each `Role`.
+
+## What it costs
+
+Those notices come with the spool, or after `Resumed`, and wait while the spool waits for a machine. If the sealed spool is later destroyed on both disks, they are lost with it, and that is told as `damaged`.
+An owner that was silent moves to the next lineage one round trip later.
+
+## What no design can remove
+
+A silent owner's *own* sends come back right after `Lost`, ahead of each `Down` and of `Resumed`. They are now flagged, unless the seal already shows that it was the last owner.
+
+Take two histories. In both, the owner hears nothing for a second, the standby has been dropped, the primary loses power and stays away, and its mate begins a new lineage. In the first, a twin took over in that second and committed a notice. In the second nothing happened.
+The owner, the new primary and the arbiter have the same state in both, and the twin may be dead. To return the send repeats it in the first. To drop it loses it in the second, if the absent machine's disk is lost.
+To wait puts it behind `Down` and `Resumed` for every program after every double failure, for as long as a machine is away, or else holds up new calls. The guide promises that order, so the flag is what is left.
+The same holds for the events that such an owner has buffered, its `Resumed` included.

@@ -83,7 +83,7 @@ add_test(NAME sim.bears_a_bad_disk_without_the_arbiter COMMAND hitless-sim --cla
 add_test(NAME sim.keeps_every_sack_with_the_shipped_settings COMMAND hitless-sim --class disks --settings shipped
          --seeds 150 --reach "disk: unsynced tail torn")
 add_test(NAME sim.keeps_every_sack_on_one_of_two_disks COMMAND hitless-sim --class disks --settings varied --seeds 250
-         --listed 197 --reach
+         --reach
          "both down: the primary resumed" "both down: the standby resumed" "both down: restarted after a boot"
          "disk: unsynced writes reordered"
          "disk: unsynced tail torn" "event: wal_awaited" "event: wal_given_up")
@@ -132,8 +132,6 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 
 # Each of these has one known seed. If a change of the core makes that pass, see whether the trace still has its history.
 add_test(NAME sim.calls_no_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --mid-upgrade --seed 2707081292)
-add_test(NAME sim.known_bug_needless_damaged_on_narrow_disks COMMAND hitless-sim --class disks --settings varied --seed 197
-         --known-bug "a spool is damaged, though no disk is")
 add_test(NAME sim.known_bug_takeover_in_a_storm COMMAND hitless-sim --class storms --settings varied --mid-upgrade --seed 1611
          --known-bug " stalled for ")
 add_test(NAME sim.sees_a_fault_behind_a_half_open_association COMMAND hitless-sim --class churn --settings varied --mid-upgrade --seed 4924)

@@ -432,8 +432,9 @@ struct Event {
   std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
                PathChanged, Reachability, WalResumed, TableChanged, SpoolWaits>
       what;
-  bool maybe_seen = false;  // It was fed back, or another instance may have had it and is not known to have committed it.
-  uint64_t sequence = 0;    // grows from one event of an association to the next; zero in those that need no commit
+  bool maybe_seen =
+      false;              // It was fed back, or another instance may have had it and is not known to have committed it.
+  uint64_t sequence = 0;  // grows from one event of an association to the next; zero in those that need no commit
 
   template <typename T>
   const T* As() const {

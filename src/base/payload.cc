@@ -9,6 +9,8 @@
 #include <atomic>
 #include <bit>
 
+#include "base/wide_vectors.h"
+
 namespace hitless {
 namespace {
 
@@ -26,13 +28,13 @@ void Payload::Free(Block* block) {
 
 // Not a CRC: all messages of one length that end in their own CRC would have the same.
 uint32_t Payload::ChecksumOfBytes(ByteView bytes) {
-  return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+  return static_cast<uint32_t>(AfterWideVectors(XXH3_64bits(bytes.data(), bytes.size())));
 }
 
 void Payload::TakeChecksum() const {
   XXH3_state_t state{};
   XXH3_64bits_reset(&state);
-  for (const Payload& piece : pieces()) XXH3_64bits_update(&state, piece.view().data(), piece.size());
+  for (const Payload& piece : pieces()) AfterWideVectors(XXH3_64bits_update(&state, piece.view().data(), piece.size()));
   block_->checksum = static_cast<uint32_t>(XXH3_64bits_digest(&state));
   static_cast<JoinedBlock*>(block_)->has_checksum = true;
 }

@@ -63,7 +63,10 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   const Outcome outcome = std::min(sample.outcome, Outcome::kSilent);
   if (outcome == Outcome::kAnswered) answered_at[Index(side)] = now;
   if (outcome == Outcome::kAnswered || sample.peer == 0) anybody.Note(side, outcome, now);
-  for (const Side each : kSides) anybody.BlameAfter(kRoundsIfCutOff, each, now);
+  for (const Side each : kSides) {
+    anybody.BlameAfter(kRoundsIfCutOff, each, now);
+    if (anybody.Blames(each, now)) loss.NoteCut(each);
+  }
   const auto found = peers.find(sample.peer);
   if (found == peers.end()) return;
   Peer& peer = found->second;
@@ -93,7 +96,10 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   // A peer that has forgotten the association ignores both addresses, whether or not it has a wall.
   if (peer.wall == Wall::kAbsent && peer.any.rows[0].IsSilentToBoth()) peer.wall = Wall::kUnknown;
   if (&row == &peer.any.rows[0] && peer.wall == Wall::kPresent && peer.unheard) JudgeHolder(peer, side, now);
-  if (sample.way == 0 && row.DoesWorse(side) && MayBlame(peer, side)) ++rounds_missed_[Index(side)];
+  if (sample.way == 0 && row.DoesWorse(side) && MayBlame(peer, side)) {
+    ++rounds_missed_[Index(side)];
+    loss.NoteMiss(side);
+  }
   for (const Side each : kSides) {
     if (MayBlame(peer, each) && now >= row.returned_at + kTimeToFindNeighbour)
       row.BlameAfter(kRoundsToBlame, each, now);
@@ -125,13 +131,13 @@ void PeerTable::Inherit(const pair::Findings& of_mate) {
 }
 
 void PeerTable::Step(bool knows_all_peers) {
-  const auto is_cut = [&](Side side) {
-    return anybody.Blames(side, watch_.awake()) || found_.machines[Index(side)].misses_peers;
-  };
-  loss.Step(std::ranges::any_of(kSides, is_cut));
   for (const Side side : kSides) {
-    if (anybody.Blames(side, watch_.awake())) cut_off_at_[Index(side)] = watch_.awake();
+    const bool is_cut_off = anybody.Blames(side, watch_.awake());
+    if (is_cut_off) cut_off_at_[Index(side)] = watch_.awake();
+    const pair::PeerReach& machine = found_.machines[Index(side)];
+    if (is_cut_off || machine.misses_peers) loss.NoteCut(side, machine.half_works);
   }
+  loss.Step();
   if (survey_.last == 0) survey_.is_whole = knows_all_peers;
   auto next = peers.upper_bound(survey_.last);
   for (size_t judged = 0; judged < kPeersPerStep && next != peers.end(); ++judged, ++next) {
@@ -296,6 +302,8 @@ pair::PeerReach PeerTable::of(Side side) const {
     found.reach = pair::Reach::kAnswered;
   if (some_live && anybody.Blames(side, watch_.awake())) found.reach = pair::Reach::kCutOff;
   found.half_works |= some_live && loss.of(side) == pair::Loss::kHeavy;
+  found.may_be_ignored = MayBeWalledOff(side);
+  found.is_in_doubt |= some_live && loss.IsMending(side);
   found.loses_some = some_live && loss.of(side) == pair::Loss::kLight;
   found.lost = loss.scattered(side) + rounds_missed_[Index(side)];
   found.unproven_for = watch_.AwakeSince(found_.is_whole ? std::min(machine.proven_at, watch_.awake()) : kLongAgoAwake);

@@ -19,13 +19,14 @@ enum class Reach : uint8_t {
 // What the probes show against one machine.
 struct PeerReach {
   Reach reach = Reach::kUntested;
-  bool misses_peers = false;  // The mate reaches a peer, or an address of one, that this machine does not.
-  bool half_works = false;    // It loses many packets, or the large ones to most peers, and the mate does not.
-  bool loses_some = false;    // It loses fewer, but more than the mate.
-  uint32_t missed = 0;        // how many ways it is blamed for
-  uint32_t lost = 0;          // probes of peers that live, ever
-  Duration unproven_for{};    // at most, of the peers that it must reach
-  bool is_in_doubt = false;   // It has done worse with some peer, and there are no more rounds to settle that.
+  bool misses_peers = false;    // The mate reaches a peer, or an address of one, that this machine does not.
+  bool half_works = false;      // It loses many packets, or the large ones to most peers, and the mate does not.
+  bool loses_some = false;      // It loses fewer, but more than the mate.
+  uint32_t missed = 0;          // how many ways it is blamed for
+  uint32_t lost = 0;            // probes of peers that live, ever
+  Duration unproven_for{};      // at most, of the peers that it must reach
+  bool is_in_doubt = false;     // It has done worse with some peer, and there are no more rounds to settle that.
+  bool may_be_ignored = false;  // Every peer may take only its mate's address.
 };
 
 // Of the settings in which a standby must be like its primary.

@@ -70,7 +70,8 @@ bool HoldDown::IsTrialOver(const PeerReach& standby) const {
   // To clear a port takes longer than a peer's timeout, but to convict it again does not.
   if (standby.half_works && losses_ >= kLossesToEndTrial) return true;
   if (standby.reach != Reach::kAnswered) {
-    return watch_.AwakeSince(entered_at_) >= config_.address_move + kToReachEveryPeer;
+    // Peers that ignore the address lose nothing by a long trial, and may all be between associations.
+    return !standby.may_be_ignored && watch_.AwakeSince(entered_at_) >= config_.address_move + kToReachEveryPeer;
   }
   return standby.misses_peers &&
          watch_.AwakeSince(std::max({entered_at_, unanswered_at_, progressed_at_})) >= kToReachEveryPeer;

@@ -20,6 +20,9 @@ constexpr double kSeveral = 3;  // losses, or spells of them. An outage loses ma
 // A machine is cleared when so many losses, at the rate for which it was blamed, have failed to come.
 constexpr double kMissingLossesToClear = 12;
 constexpr uint32_t kAnswersInTrial = 32;  // at most, for heavy loss: a standby that is held down has no time for more
+// A port that loses three in four passes so many in a row once in 65,000 times.
+constexpr uint32_t kAnswersAfterCut = 8;
+constexpr Duration kNobodyToProbeAfter = 150ms;  // without an outcome
 
 constexpr Duration kRoutinePause = 100ms;
 constexpr Duration kGentlePause = 36ms;
@@ -44,6 +47,11 @@ void LossComparison::Note(Side side, const LossCounts& counts) {
   if (lost > 0 && Hurries(machine)) machine.lost_in_hurry_at = watch_.awake();
   if (lost > 0) machine.may_hurry = watch_.AwakeSince(machine.lost_in_hurry_at) > kHurryCausesLossFor;
   machine.answers = lost > 0 ? 0 : machine.answers + answered;
+  if (answered > 0 && IsMending(machine)) {
+    machine.owed_answers -= std::min(machine.owed_answers, answered);
+    machine.tested_at = watch_.awake();
+  }
+  if (lost > 0) NoteMiss(side);
   const bool begins_spell = lost > 0 && watch_.AwakeSince(machine.spell_began_at) >= 100ms;
   if (begins_spell) machine.spell_began_at = watch_.awake();
   for (Window& window : machine.windows) {
@@ -53,10 +61,31 @@ void LossComparison::Note(Side side, const LossCounts& counts) {
   }
 }
 
-void LossComparison::Step(bool is_cut) {
+// The last probes that a cut takes pass for scattered, so the long windows begin anew with each.
+void LossComparison::NoteCut(Side side, bool by_size) {
+  for (Machine& machine : machines_) std::ranges::fill(std::span(machine.windows).subspan(kLastSeconds + 1), Window{});
+  Machine& machine = machines_[Index(side)];
+  machine.cut_at = machine.tested_at = watch_.awake();
+  machine.owed_answers = kAnswersAfterCut;
+  machine.is_cut_by_size |= by_size;
+  if (by_size) machine.answers = 0;
+}
+
+void LossComparison::NoteMiss(Side side) {
+  Machine& machine = machines_[Index(side)];
+  if (!IsMending(machine)) return;
+  machine.tested_at = watch_.awake();
+  machine.owed_answers = kAnswersAfterCut;
+}
+
+bool LossComparison::IsMending(const Machine& machine) const {
+  return machine.owed_answers > 0 && watch_.AwakeSince(machine.tested_at) < kNobodyToProbeAfter && !both_lose();
+}
+
+void LossComparison::Step() {
   const Duration passed = std::min(watch_.AwakeSince(std::exchange(stepped_at_, watch_.awake())), kShortestWindow);
   for (Machine& machine : machines_) {
-    if (is_cut) std::ranges::fill(std::span(machine.windows).subspan(kLastSeconds + 1), Window{});
+    machine.is_cut_by_size &= machine.answers < kAnswersAfterCut && IsMending(machine);
     double fading = Milliseconds(passed) / Milliseconds(kShortestWindow);
     for (Window& window : machine.windows) {
       for (double* sum : {&window.probes, &window.lost, &window.widespread, &window.spells, &window.excused})
@@ -117,6 +146,7 @@ Duration LossComparison::PauseBetweenProbes() const {
   for (const Machine& machine : machines_) {
     if (machine.loss == Loss::kHeavy) return kPauseOnceLossy;
     if (machine.loss == Loss::kLight) pause = std::min(pause, kPauseOnceLossy);
+    if (IsMending(machine) && machine.cut_at < stepped_at_) pause = std::min(pause, kGentlePause);
     const Window& lately = machine.windows[kLastSecond];
     const double suspect_rate = machine.loss == Loss::kNone ? kHeavyRate / 4 : kHeavyRate;
     if (lately.lost >= kSeveral && lately.rate() >= suspect_rate && !is_wary()) pause = kQuickPause;

@@ -21,13 +21,18 @@ enum class Loss : uint8_t {
 // its share is too many standard deviations above that. Heavy loss shows in a short window, and light in a long one.
 // What a machine misses while it is late counts against nobody. But it may be loss that both share, so it counts in
 // favour of the mate.
+//
+// Heavy loss can pass for a cut, or for the loss of only the large packets, and one lucky answer would end either. So
+// no blame ends without a run of answers.
 class LossComparison {
  public:
   explicit LossComparison(const Watch& watch) : watch_(watch) {}
 
   void Note(Side side, const LossCounts& counts);
-  // The last probes that a cut takes pass for scattered, so the long windows begin anew with each.
-  void Step(bool is_cut);
+  // Again and again, while that machine misses some peers or all. `by_size`: small packets pass to most of them.
+  void NoteCut(Side side, bool by_size = false);
+  void NoteMiss(Side side);  // a round that the mate's have not shared, though it may be part of a cut
+  void Step();
   void Forget() { machines_ = {}; }  // The next counts may be those of another process.
   // The former primary found it heavy, and this node may have heard of one loss less.
   void Inherit(Side side);
@@ -35,11 +40,15 @@ class LossComparison {
   // `is_blamed` by the primary, whose count may be a loss ahead of ours. Only many answers can clear us there.
   bool PollProbe(bool is_blamed);
 
-  Loss of(Side side) const { return machines_[Index(side)].loss; }
+  Loss of(Side side) const {
+    return machines_[Index(side)].is_cut_by_size ? Loss::kHeavy : machines_[Index(side)].loss;
+  }
   uint32_t scattered(Side side) const { return machines_[Index(side)].counts.value_or(LossCounts{}).scattered; }
   // For which it is blamed, or else of the last minutes.
   double RateOf(Side side) const;
   bool LosesMuch(Side side) const;  // whatever the mate does, which may be unable to probe
+  // It has been answered since a cut, but not yet often enough to tell the cut's end from luck.
+  bool IsMending(Side side) const { return IsMending(machines_[Index(side)]); }
 
  private:
   struct Window {
@@ -56,12 +65,17 @@ class LossComparison {
     AwakeTime spell_began_at = kLongAgoAwake;
     AwakeTime lost_in_hurry_at = kLongAgoAwake;
     bool may_hurry = true;
-    uint32_t answers = 0;  // since its last loss
+    uint32_t answers = 0;       // since its last loss
+    uint32_t owed_answers = 0;  // in a row, since a cut
+    bool is_cut_by_size = false;
+    AwakeTime cut_at = kLongAgoAwake;
+    AwakeTime tested_at = kLongAgoAwake;  // when it last had an outcome while it owed some
     Loss loss = Loss::kNone;
     double blamed_for = 0;  // the rate
   };
 
   Duration PauseBetweenProbes() const;
+  bool IsMending(const Machine& machine) const;
   static bool Hurries(const Machine& machine);
   void Judge(Machine& machine, const Machine& mate);
   bool both_lose() const;

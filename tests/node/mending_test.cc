@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "probed_pair.h"
 
 namespace hitless::node {
@@ -23,6 +25,41 @@ TEST(MendedPort, IsNotCalledSoundUntilEveryPeerHasAnsweredIt) {
     ASSERT_FALSE(site.Ever(std::not_fn(is_protected), 2s))
         << WhyUnprotected(site) << ", for " << site.RunUntil(is_protected, 5s) / 1ms << " ms";
   }
+}
+
+// So much loss often begins with a run that passes for a cut, or for the loss of only the large packets.
+class PortThatLosesThreeInFour : public testing::Test {
+ protected:
+  // Calls `check` after each of many onsets of that loss.
+  void ForEachOnset(const std::function<void()>& check) {
+    for (int onset = 0; onset < 150 && !HasFailure(); ++onset) {
+      SCOPED_TRACE(onset);
+      site_.is_answered = [&](const ProbedPair::Probe& probe) { return probe.from == Side::kA || dice_() % 4 == 0; };
+      check();
+      site_.is_answered = [](const ProbedPair::Probe&) { return true; };
+      ASSERT_TRUE(site_.Ever(is_protected_, 3s));
+      site_.Run(2s);
+    }
+  }
+
+  ProbedPair site_;
+  std::mt19937 dice_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is to be the same
+  const std::function<bool()> is_protected_ = [this] { return site_.verdict().is_protected(); };
+};
+
+TEST_F(PortThatLosesThreeInFour, IsNotCalledSoundForOneLuckyAnswer) {
+  ForEachOnset([&] {
+    ASSERT_TRUE(site_.Ever(std::not_fn(is_protected_), 3s));
+    EXPECT_FALSE(site_.Ever(is_protected_, 2s));
+  });
+}
+
+TEST_F(PortThatLosesThreeInFour, StaysBlamedForLossOnceThatIsNamed) {
+  const auto is_named = [&] { return site_.verdict().FlawNames() == std::vector<std::string>{"standby-loss"}; };
+  ForEachOnset([&] {
+    ASSERT_TRUE(site_.Ever(is_named, 5s));
+    EXPECT_FALSE(site_.Ever(std::not_fn(is_named), 2s)) << site_.verdict().WhyUnprotected();
+  });
 }
 
 // Each machine's kernel repeats its lookup of the next hop once a second, at a moment of its own.

@@ -126,6 +126,12 @@ TEST_F(StandbysAddress, DoesNotGoBackToAPortThatLosesPacketsBecauseAPeerHasDied)
   EXPECT_GT(Stays(), 3s);
 }
 
+TEST_F(StandbysAddress, StaysOnTrialUntilAPeerThatIgnoresItIsThereToClearItsPort) {
+  standby_ = {.half_works = true, .may_be_ignored = true};
+  EXPECT_EQ(Stays(), kForGood);
+  EXPECT_FALSE(hold_down_.withholds());
+}
+
 TEST_F(StandbysAddress, IsNotHeldDownAfterTheWholeSegmentWasLost) {
   MissSomePeers();
   standby_.reach = Reach::kCutOff;

@@ -25,6 +25,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [exec-log](exec-log.md): No log blocks `hitless exec`.
 - [exec-sequence-numbers](exec-sequence-numbers.md): Stream sequence numbers go on for a successor.
 - [notices-that-came-twice](notices-that-came-twice.md): Failure notices that came twice, or for a send that arrived.
+- [bug-lucky-answer](bug-lucky-answer.md): One answer made a lossy port protected.
 - [bug-trials-with-thousands-of-peers](bug-trials-with-thousands-of-peers.md): Why a short cut cost a minute of protection.
 - [cost-of-the-redesigns](cost-of-the-redesigns.md): What these designs cost, and where the speed work begins.
 - [breaking-the-seal](breaking-the-seal.md) and [breaking-the-receipts](breaking-the-receipts.md): What testers who had not written them found.

@@ -23,7 +23,7 @@ The primary should write the machines that it awaits into the roll. To let every
 
 `test_a_verdict_of_loss_stands_while_the_only_peer_seems_silent` failed once in a full run, and passed 24 times of 24 by itself. The first guess was a race in the test, and was wrong.
 Polled every 10 ms beside other work, the verdict went from "unprotected" back to "protected" in 3 of 120 runs of 2.0.1, and in 6 of 120 of this version. In one of each it had already named `standby-loss`, which is what fails the test.
-Nearly all of those runs were first blamed for `standby-some-peers`, so the loss's tally may start again when the peer answers after a silence. The test is unchanged.
+Nearly all of those runs were first blamed for `standby-some-peers`, so the loss's tally may start again when the peer answers after a silence. The test is unchanged. [It is mended now](bug-lucky-answer.md).
 
 ## The outside check of 58d9c098
 

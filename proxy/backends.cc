@@ -5,22 +5,22 @@ namespace {
 
 constexpr size_t kMostBackends = 256;
 
-bool IsSamePlace(const BackendSettings& one, const BackendSettings& other) {
-  return one.port == other.port && std::ranges::find_first_of(one.addresses, other.addresses) != one.addresses.end();
-}
-
 }  // namespace
 
 void Backends::Load(ByteView stored) {
   Backend::Record record;
-  if (DecodeFields(stored, record)) backends_[record.settings.name].record = record;
+  if (!DecodeFields(stored, record)) return;
+  Backend& backend = backends_[record.settings.name];
+  backend.record = record;
+  backend.check.Inherit(now_, record.check, record.health == Health::kHealthy);
 }
 
 Backend& Backends::Named(const std::string& name) {
   return backends_.try_emplace(name, Backend{{{name}, Mode::kRemoved}}).first->second;
 }
 
-void Backends::Save(const Backend& backend) {
+void Backends::Save(Backend& backend) {
+  backend.record.check = backend.check.association();
   batch_.Put(Kind::kBackend, backend.name(), backend.record);
   has_news_ = true;
 }
@@ -28,7 +28,8 @@ void Backends::Save(const Backend& backend) {
 void Backends::Reconfigure() {
   for (auto& [name, backend] : backends_) {
     backend.is_configured = std::ranges::count(settings_.backends, name, &BackendSettings::name) != 0;
-    if (backend.is_configured || backend.record.is_added || backend.record.mode == Mode::kRemoved) continue;
+    const bool stays = backend.is_configured || (backend.record.is_added && !settings_.ports.empty());
+    if (stays || backend.record.mode == Mode::kRemoved) continue;
     backend.record.mode = Mode::kRemoved;
     Save(backend);
   }
@@ -36,7 +37,7 @@ void Backends::Reconfigure() {
     Backend& backend = backends_[configured.name];
     backend.is_configured = true;
     if (backend.record.settings == configured && !backend.record.is_added) continue;
-    if (!IsSamePlace(backend.record.settings, configured)) {
+    if (!backend.record.settings.IsAt(configured)) {
       backend.check.Stop(batch_);
       backend.record.health = Health::kUnknown;
     }
@@ -51,7 +52,7 @@ std::optional<std::string> Backends::Add(const BackendSettings& added) {
     const bool is_there = other.record.mode != Mode::kRemoved || other.is_configured || other.peers != 0;
     if (name == added.name && is_there && other.record.settings != added)
       return fmt::format("the pool has a backend named '{}' already, with other settings", name);
-    if (name != added.name && is_there && IsSamePlace(other.record.settings, added))
+    if (name != added.name && is_there && other.record.settings.IsAt(added))
       return fmt::format("the backend '{}' has that address and port already", name);
   }
   if (backends_.size() >= kMostBackends) return fmt::format("a pool has at most {} backends", kMostBackends);
@@ -115,6 +116,11 @@ void Backends::Note(Backend& backend, std::optional<Health> health) {
                                                      : "refuses associations"));
 }
 
+bool Backends::Watches(Association association) const {
+  return std::ranges::any_of(backends_,
+                             [&](const auto& each) { return each.second.check.association() == association; });
+}
+
 bool Backends::OnUp(const client::Up& up) {
   for (auto& [name, backend] : backends_) {
     if (!backend.check.Awaits(up.context)) continue;
@@ -135,7 +141,7 @@ bool Backends::OnAnswered(const client::Answered& answered) {
 
 bool Backends::OnDown(const client::Down& down) {
   for (auto& [name, backend] : backends_) {
-    if (!backend.check.Watches(down.association)) continue;
+    if (backend.check.association() != down.association) continue;
     Note(backend, backend.check.OnDown(now_, down));
     return true;
   }
@@ -160,6 +166,7 @@ Instant Backends::Step(Random& random) {
     } else if (!backend.record.settings.addresses.empty()) {
       due = std::min(due, backend.check.Step(now_, backend.record.settings, settings_.dead_after, random, batch_));
     }
+    if (backend.record.check != backend.check.association()) Save(backend);
     if (is_gone && !backend.is_configured) {
       batch_.Delete(Kind::kBackend, backend.name());
       each = backends_.erase(each);

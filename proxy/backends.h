@@ -15,7 +15,11 @@ struct Backend {
     Health health = Health::kUnknown;
     bool is_added = false;  // by a command, so that it stays though the configuration lacks it
 
-    static void Fields(auto& self, auto&& visit) { visit(self.settings, self.mode, self.health, self.is_added); }
+    Association check = 0;
+
+    static void Fields(auto& self, auto&& visit) {
+      visit(self.settings, self.mode, self.health, self.is_added, self.check);
+    }
   };
 
   Record record;
@@ -46,6 +50,7 @@ class Backends {
   Backend* Choose(const std::string& former);
   bool takes_peers() const;
 
+  bool Watches(Association association) const;
   // Each returns false unless the event is of a health check.
   bool OnUp(const client::Up& up);
   bool OnAnswered(const client::Answered& answered);
@@ -59,7 +64,7 @@ class Backends {
 
  private:
   void Note(Backend& backend, std::optional<Health> health);
-  void Save(const Backend& backend);
+  void Save(Backend& backend);
   std::optional<std::string> Add(const BackendSettings& added);
 
   const PoolSettings& settings_;

@@ -23,6 +23,13 @@ sctp::Tuning TuningOfCheck(Duration dead_after) {
           .heartbeat_interval_ms = 1};  // RFC 9260, 8.3 adds one RTO to this.
 }
 
+// A predecessor that had no association may just have seen it end.
+void HealthCheck::Inherit(Instant now, Association association, bool is_healthy) {
+  association_ = association;
+  if (association == 0) lost_at_ = now;
+  if (association != 0 && is_healthy) wanted_at_ = kNever;
+}
+
 Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration dead_after, Random& random,
                           Batch& batch) {
   if (context_ != 0) return kNever;

@@ -12,6 +12,7 @@ namespace hitless::proxy {
 // Only a further handshake tells those apart, so Confirm asks for one.
 class HealthCheck {
  public:
+  void Inherit(Instant now, Association association, bool is_healthy);
   // Each of these returns what it has found, if anything.
   std::optional<Health> OnUp(Instant now, Association association, Batch& batch);
   std::optional<Health> OnAnswered(Instant now, client::Answer answer);
@@ -23,7 +24,7 @@ class HealthCheck {
   void Confirm(Instant not_before) { wanted_at_ = std::min(wanted_at_, not_before); }
 
   bool Awaits(uint64_t context) const { return context != 0 && context == context_; }
-  bool Watches(Association association) const { return association == association_; }
+  Association association() const { return association_; }
   Instant confirmed_at() const { return confirmed_at_; }  // when the last handshake that succeeded was begun
   Instant lost_at() const { return lost_at_; }            // the last sign that the backend's process had gone
 

@@ -21,9 +21,10 @@ Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, clie
   resumed.table.Compact();
   Load(resumed.table);
   backends_.Reconfigure();
-  // These are the predecessor's checks, and what it was about to close.
+  // The predecessor was about to close these.
   for (const client::Up& up : resumed.associations) {
-    if (!legs_.contains(up.association)) batch_.Close(up.association, /*aborts=*/false);
+    if (!legs_.contains(up.association) && !backends_.Watches(up.association))
+      batch_.Close(up.association, /*aborts=*/false);
   }
 }
 

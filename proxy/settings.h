@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct BackendSettings {
   uint16_t port = 0;
   uint32_t weight = 1;
 
+  bool IsAt(const BackendSettings& other) const {
+    return port == other.port && std::ranges::find_first_of(addresses, other.addresses) != addresses.end();
+  }
   friend bool operator==(const BackendSettings&, const BackendSettings&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.name, self.addresses, self.port, self.weight); }
 };

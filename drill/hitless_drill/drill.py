@@ -68,6 +68,8 @@ class Drill:
         for peer in self._peers:
             peer.order("open", "open")
         await self._wait_for_associations()
+        if self.subject.backends:
+            self.subject.backends.deal_schedule()
         self._hasty = False
 
     async def play(self, origin_ns, play_faults=timeline.play):
@@ -88,6 +90,8 @@ class Drill:
         crashes = [crash for program in programs for crash in program.crashes]
         crashes += self._rogues.report() if self._rogues else []
         await self._tear_down()
+        if self.subject.backends:
+            self.subject.backends.join_records()
         manifest = self.setting.heading | {"notes": self.setting.notes, "failures": crashes + self.subject.failures}
         self.setting.path("manifest.json").write_text(json.dumps(manifest | self._describe(), indent=1))
 
@@ -104,7 +108,7 @@ class Drill:
             "peers": self._peer_descriptions,
             "application": {
                 "placement": self.setting.workload.application.placement,
-                "is_peer": self.setting.through_exec,
+                "is_peer": self.setting.through_exec or bool(self.subject.backends),
                 "workers": max(len(self.topology.workers), 1),
                 "records": self.subject.application_records,
             },

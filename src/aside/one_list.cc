@@ -30,8 +30,13 @@ void OneList::AddBlock(ByteView encoded, uint32_t run_at_work) {
   if (!block.messages.empty()) oldest_copy_ = std::min(oldest_copy_, block.time);
   Run* const run = Count(block);
   const bool has_ended = block.notes && block.notes->run != run_at_work;
+  if (block.notes) lost_readers_.insert(block.notes->lost_readers.begin(), block.notes->lost_readers.end());
   for (size_t index = 0; index < block.messages.size(); ++index) {
-    if (choice_.all_copies || !choice_.names.empty() || (block.notes && block.notes->LacksReceipt(index)))
+    if (block.notes && index < block.notes->readers.size()) {
+      // A backend's death ends the run, so no copy of the run at work is in doubt.
+      if (has_ended || choice_.all_copies || !choice_.names.empty())
+        AddProxiedCopy(block.ItemAt(index), block.notes->readers[index]);
+    } else if (choice_.all_copies || !choice_.names.empty() || (block.notes && block.notes->LacksReceipt(index)))
       AddCopy(block.ItemAt(index), run, has_ended);
   }
 }
@@ -46,11 +51,14 @@ OneList::Run* OneList::Count(const mailbox::RetainedBlock& block) {
   return &run;
 }
 
-void OneList::AddCopy(Item item, Run* run, bool has_ended) {
+std::pair<OneList::Names::iterator, bool> OneList::Remember(const std::string& name) {
   constexpr size_t kNamesRemembered = 1'000'000;
   if (names_.size() > kNamesRemembered) earlier_names_ = std::exchange(names_, {});
-  auto& names = earlier_names_.contains(item.name) ? earlier_names_ : names_;
-  const auto [seen, is_new] = names.try_emplace(item.name, false);
+  return (earlier_names_.contains(name) ? earlier_names_ : names_).try_emplace(name, false);
+}
+
+void OneList::AddCopy(Item item, Run* run, bool has_ended) {
+  const auto [seen, is_new] = Remember(item.name);
   const bool is_new_doubt = item.reason == Item::Reason::kNoReceipt && !std::exchange(seen->second, true);
   if (is_new_doubt) ++run->found_without_receipt;
   if (!IsChosen(item) || set_aside_names_.contains(item.name)) return;
@@ -65,7 +73,12 @@ void OneList::AddCopy(Item item, Run* run, bool has_ended) {
   }
 }
 
-void OneList::Keep(const Item& item) {
+// Whether it is in doubt shows only in later blocks.
+void OneList::AddProxiedCopy(const Item& item, uint64_t reader) {
+  if (IsChosen(item) && !set_aside_names_.contains(item.name)) Keep(item, reader);
+}
+
+void OneList::Keep(const Item& item, std::optional<uint64_t> reader) {
   if (!choice_.names.empty()) found_.insert(item.name);
   if (!status_.ok()) return;
   if (!kept_) {
@@ -73,16 +86,31 @@ void OneList::Keep(const Item& item) {
     if (file >= 0) kept_.reset(fdopen(file, "w+"));
   }
   Bytes record;
-  Encoder{record}(static_cast<uint32_t>(EncodedSize(item)), item);
+  Encoder{record}(static_cast<uint32_t>(EncodedSize(reader, item)), reader, item);
   if (!kept_ || std::fwrite(record.data(), record.size(), 1, kept_.get()) != 1) status_ = CannotKeepCopies();
   ++kept_count_;
 }
 
-bool OneList::ReadKept(Item& item) {
-  uint32_t size = 0;
-  if (std::fread(&size, sizeof size, 1, kept_.get()) != 1) return false;
-  Bytes record(size);
-  return std::fread(record.data(), size, 1, kept_.get()) == 1 && DecodeFields(record, item);
+absl::Status OneList::EachKept(const std::function<void(const Item&)>& take) {
+  if (status_.ok() && kept_ && std::fseek(kept_.get(), 0, SEEK_SET) != 0) status_ = CannotKeepCopies();
+  if (!status_.ok()) return status_;
+  names_.clear();
+  earlier_names_.clear();
+  Bytes record;
+  for (uint64_t left = kept_count_; left > 0; --left) {
+    uint32_t size = 0;
+    if (std::fread(&size, sizeof size, 1, kept_.get()) != 1) return CannotKeepCopies();
+    record.resize(size);
+    if (std::fread(record.data(), size, 1, kept_.get()) != 1) return CannotKeepCopies();
+    std::optional<uint64_t> reader;
+    Item item;
+    Decoder{record}(reader, item);
+    const bool is_lost = reader && lost_readers_.contains(*reader);
+    if (is_lost || doubted_later_.contains(item.name)) item.reason = Item::Reason::kNoReceipt;
+    const bool is_wanted = is_lost || choice_.all_copies || !choice_.names.empty();
+    if (!reader || (is_wanted && Remember(item.name).second)) take(item);
+  }
+  return absl::OkStatus();
 }
 
 std::optional<std::string> OneList::MissingName() const {
@@ -92,34 +120,28 @@ std::optional<std::string> OneList::MissingName() const {
   return std::nullopt;
 }
 
-std::string OneList::FirstLine(int64_t now, bool is_whole) const {
+std::string OneList::FirstLine(int64_t now, bool is_whole, uint64_t messages) const {
   int64_t from = std::min(oldest_copy_, now);
   uint64_t left = 0;
   for (const auto& [number, run] : runs_) {
     from = std::max(from, std::min(run.whole_since, now));
     left += run.without_receipt - std::min(run.without_receipt, run.found_without_receipt);
   }
-  return nlohmann::ordered_json{{"type", "window"},
-                                {"application", application_},
-                                {"from", from},
-                                {"to", now},
-                                {"left_without_receipt", left},
-                                {"whole", is_whole},
-                                {"messages", set_aside_.size() + kept_count_}}
+  return nlohmann::ordered_json{{"type", "window"},    {"application", application_},  {"from", from},
+                                {"to", now},           {"left_without_receipt", left}, {"whole", is_whole},
+                                {"messages", messages}}
       .dump();
 }
 
 absl::Status OneList::Print(int64_t now, bool is_whole, const std::function<void(const std::string&)>& print) {
-  if (status_.ok() && kept_ && std::fseek(kept_.get(), 0, SEEK_SET) != 0) status_ = CannotKeepCopies();
-  if (!status_.ok()) return status_;
-  print(FirstLine(now, is_whole));
-  Place place{0, set_aside_.size() + kept_count_};
-  for (Item item; place.line < kept_count_;) {
-    if (!ReadKept(item)) return CannotKeepCopies();
-    if (doubted_later_.contains(item.name)) item.reason = Item::Reason::kNoReceipt;
+  Place place{0, set_aside_.size()};
+  if (absl::Status status = EachKept([&](const Item&) { ++place.lines; }); !status.ok()) return status;
+  print(FirstLine(now, is_whole, place.lines));
+  const absl::Status status = EachKept([&](const Item& item) {
     ++place.line;
     print(Export(item, place));
-  }
+  });
+  if (!status.ok()) return status;
   for (const Item& item : set_aside_) {
     ++place.line;
     print(Export(item, place));

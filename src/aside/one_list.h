@@ -37,6 +37,8 @@ class OneList {
   absl::Status Print(int64_t now, bool is_whole, const std::function<void(const std::string&)>& print);
 
  private:
+  using Names = absl::flat_hash_map<std::string, bool>;
+
   struct Run {
     uint64_t reads = 0;
     uint64_t without_receipt = 0;
@@ -46,10 +48,12 @@ class OneList {
 
   bool IsChosen(const Item& item) const { return choice_.names.empty() || choice_.names.contains(item.name); }
   Run* Count(const mailbox::RetainedBlock& block);
+  std::pair<Names::iterator, bool> Remember(const std::string& name);  // and says whether it is new
   void AddCopy(Item item, Run* run, bool has_ended);
-  void Keep(const Item& item);
-  bool ReadKept(Item& item);
-  std::string FirstLine(int64_t now, bool is_whole) const;
+  void AddProxiedCopy(const Item& item, uint64_t reader);
+  void Keep(const Item& item, std::optional<uint64_t> reader = std::nullopt);
+  absl::Status EachKept(const std::function<void(const Item&)>& take);
+  std::string FirstLine(int64_t now, bool is_whole, uint64_t messages) const;
 
   std::string application_;
   Choice choice_;
@@ -58,9 +62,10 @@ class OneList {
   std::map<uint32_t, Run> runs_;
   int64_t oldest_copy_ = INT64_MAX;
   // Whether a copy without a receipt was among those of each name. Repeats are never far apart.
-  absl::flat_hash_map<std::string, bool> names_;
-  absl::flat_hash_map<std::string, bool> earlier_names_;
+  Names names_;
+  Names earlier_names_;
   absl::flat_hash_set<std::string> doubted_later_;  // than its copy was kept
+  absl::flat_hash_set<uint64_t> lost_readers_;      // of a proxy
   std::unique_ptr<FILE, int (*)(FILE*)> kept_{nullptr, std::fclose};
   uint64_t kept_count_ = 0;
   absl::flat_hash_set<std::string> found_;  // of the chosen names

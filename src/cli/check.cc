@@ -104,6 +104,9 @@ Outcome Check(const host::Config& config) {
   fmt::print("Good: node {} of {} {}. Applications: {}. Listeners: {}. Dials: {}.\n", config.self().name,
              config.node.pair.single ? "the single gateway" : "the pair", config.pair, config.applications.size(),
              config.node.sctp.listeners.size(), config.node.sctp.dials.size());
+  for (const proxy::PoolSettings& pool : config.pools)
+    fmt::print("The pool {} listens on port {}. Backends: {}.\n", pool.name, fmt::join(pool.ports, " and "),
+               pool.backends.size());
   if (const auto lowered = LimitsLoweredByDisk(config)) fmt::print("{}.\n", *lowered);
   return Exit::kDone;
 }

@@ -85,6 +85,17 @@ struct MailboxOptions {
 // `verb` is "list", "export", "skip", "feed", "drop" or "import".
 Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options);
 
+struct BackendOptions {
+  std::string pool;  // empty for the only one
+  std::string backend;
+  std::string address;  // these two, to add one
+  uint32_t weight = 1;
+  bool force = false;
+  std::optional<double> timeout_s;
+};
+// `verb` is "list", "add", "drain", "resume" or "remove".
+Outcome Backends(const host::Config& config, const std::string& verb, BackendOptions options, Format format);
+
 struct SpoolOptions {
   std::vector<std::string> ids;  // none for all
   std::string format = "jsonl";  // or "pcap"
@@ -115,11 +126,12 @@ struct InitOptions {
   bool etcd_in_clear = false;
   int instance = 0;  // of several pairs on the same machines
   std::string state_dir, run_dir;
-  std::string application = "echo";
+  std::string application;
+  std::vector<std::string> backends;  // If there are any, `application` names their pool.
   uint16_t port = 2905;
   std::string transport = "ip";
 };
-Outcome Init(const InitOptions& options, Format format);
+Outcome Init(InitOptions options, Format format);
 
 struct SpareOptions {
   std::vector<std::filesystem::path> pairs = {"/etc/hitless/pairs"};

@@ -95,10 +95,12 @@ std::string Configuration(const InitOptions& options, std::string_view node) {
     text += fmt::format("\n[spares]\nlink_interface = {}\nmanagement_interface = {}\n", Quoted(options.spares[0]),
                         Quoted(options.spares[1]));
   }
-  text += fmt::format("\n[[application]]\nname = {}\nkey_file = {}\n", Quoted(options.application),
-                      Quoted(options.application + ".key"));
-  return text + fmt::format("\n[[listener]]\nport = {}\ntransport = {}\napplication = {}\n", options.port,
-                            Quoted(options.transport), Quoted(options.application));
+  const bool has_pool = !options.backends.empty();
+  text += has_pool ? fmt::format("\n[pool.{}]\nbackends = {}\n", options.application, Quoted(options.backends))
+                   : fmt::format("\n[[application]]\nname = {}\nkey_file = {}\n", Quoted(options.application),
+                                 Quoted(options.application + ".key"));
+  return text + fmt::format("\n[[listener]]\nport = {}\ntransport = {}\n{} = {}\n", options.port,
+                            Quoted(options.transport), has_pool ? "pool" : "application", Quoted(options.application));
 }
 
 std::string EtcdUserScript(const std::string& pair) {
@@ -118,9 +120,9 @@ std::string EtcdUserScript(const std::string& pair) {
 
 Files FilesFor(const InitOptions& options) {
   // The first line keeps the library to this pair, also on a Unix socket, where no key is asked for.
-  Files shared = {{"pair.key", NewSecret()},
-                  {options.application + ".key", "pair " + options.pair + "\n" + NewSecret()}};
-  Files files = {{"application/" + options.application + ".key", shared[options.application + ".key"]}};
+  Files shared = {{"pair.key", NewSecret()}}, files;
+  if (const std::string key = options.application + ".key"; options.backends.empty())
+    files["application/" + key] = shared[key] = "pair " + options.pair + "\n" + NewSecret();
   if (!options.etcd.empty()) {
     files["arbiter/etcd.password"] = shared["etcd.password"] = NewSecret();
     files["arbiter/add-user.sh"] = EtcdUserScript(options.pair);
@@ -181,10 +183,14 @@ void PrintNextSteps(const InitOptions& options, const std::string& folder) {
   }
   fmt::print(
       "2. Copy a/* to /etc/hitless on {}, and b/* on {}, readable by the gateway's user.\n"
-      "3. On both, start the unit hitless, or `hitless run`. Then try `hitless doctor` and `hitless status`.\n"
-      "4. Give application/{}.key to your application, with port {} of both machines as its endpoints.\n",
-      options.management[0], options.management[1], options.application,
-      host::Config().ports.application + kPortsPerInstance * options.instance);
+      "3. On both, start the unit hitless, or `hitless run`. Then try `hitless doctor` and `hitless status`.\n",
+      options.management[0], options.management[1]);
+  if (options.backends.empty()) {
+    fmt::print("4. Give application/{}.key to your application, with port {} of both machines as its endpoints.\n",
+               options.application, host::Config().ports.application + kPortsPerInstance * options.instance);
+  } else {
+    fmt::print("4. Let the backends accept both service addresses. `hitless backends` shows their health.\n");
+  }
   if (options.instance != 0) {
     fmt::print(
         "For this instance, that folder is /etc/hitless/{0} and the unit hitless@{0}. Give commands its file with "
@@ -204,7 +210,8 @@ void PrintNextSteps(const InitOptions& options, const std::string& folder) {
 
 }  // namespace
 
-Outcome Init(const InitOptions& options, Format format) {
+Outcome Init(InitOptions options, Format format) {
+  if (options.application.empty()) options.application = options.backends.empty() ? "echo" : "servers";
   if (!host::IsName(options.pair) || !host::IsName(options.application) || options.application == "pair") {
     return absl::InvalidArgumentError(
         "a name is 1 to 64 letters, digits, '-' and '_', and an application's is not \"pair\"");

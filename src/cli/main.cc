@@ -65,7 +65,8 @@ class CommandLine {
     app_.require_subcommand(1);
     app_.footer(
         "Exit status: 0 done, 1 failed or refused, 2 bad usage or configuration. From status: 3 unprotected, "
-        "4 messages wait for an application that is not attached or have waited 10 s, 5 only partly protected.");
+        "4 messages wait for an application that is not attached or have waited 10 s, or a pool has no backend, 5 only "
+        "partly protected.");
     app_.add_subcommand("version", "Print the version.")->callback([] { std::cout << host::Version() << '\n'; });
     AddSettingUp();
     AddArbiter();
@@ -74,6 +75,7 @@ class CommandLine {
     AddChanging();
     AddMaintaining();
     AddPeers();
+    AddBackends();
     AddMailbox();
     AddSpool();
     AddFleet();
@@ -141,9 +143,11 @@ class CommandLine {
   }
 
   CLI::App* AddTo(CLI::App& parent, const char* name, const char* help, std::function<Outcome(Config)> command,
-                  About about = About::kThisGateway) {
+                  About about = About::kThisGateway, bool takes_file_by_place = true) {
     CLI::App* subcommand = parent.add_subcommand(name, help);
-    subcommand->add_option("-c,--config,file", config_file_, "The configuration file, if not $HITLESS_CONFIG")
+    subcommand
+        ->add_option(takes_file_by_place ? "-c,--config,file" : "-c,--config", config_file_,
+                     "The configuration file, if not $HITLESS_CONFIG")
         ->type_name("FILE")
         ->capture_default_str();
     return subcommand->callback([this, command, about] {
@@ -212,7 +216,11 @@ class CommandLine {
         ->excludes(router, spares);
     Option(init, "--state-dir", "DIR", init_.state_dir, "For the WAL, if not under /var/lib");
     Option(init, "--run-dir", "DIR", init_.run_dir, "For the Unix sockets, if not under /run");
-    Option(init, "--application", "NAME", init_.application, "Who gets the associations")->capture_default_str();
+    Option(init, "--application", "NAME", init_.application,
+           "Who gets the associations: by default echo, or servers for a pool");
+    Option(init, "--backends", "ADDRESS:PORT,...", init_.backends, "Or the servers that get them, through the proxy")
+        ->delimiter(',')
+        ->allow_extra_args(false);
     Option(init, "--port", "PORT", init_.port, "The SCTP port to listen on")->capture_default_str();
     Option(init, "--transport", "udp|ip", init_.transport, "What SCTP runs over")->capture_default_str();
     Option(init, "--etcd-ca-file", "PEM", init_.etcd_ca_file, "What vouches for etcd")->check(CLI::ExistingFile);
@@ -308,7 +316,7 @@ class CommandLine {
         ->add_option("--application", selection_.application, "Its name")
         ->type_name("NAME")
         ->required();
-    WithJson(Add("reload", "Have this machine's gateway read its listeners, dials, applications and keys again.",
+    WithJson(Add("reload", "Have this machine's gateway read its listeners, dials, pools, applications and keys again.",
                  [this](Config config) { return Reload(config, change_.dry_run, format()); }))
         ->add_flag("--dry-run", change_.dry_run, "Only say what would change, or why it would be refused");
   }
@@ -348,6 +356,39 @@ class CommandLine {
     if (std::string_view(verb) != "unblock") Option(whom, "--id", "ID", target_.id, "Or one association");
     Option(command, "--peer-port", "PORT", target_.peer_port, "Only with this SCTP port at the peer")->needs(peer);
     Option(command, "--local-port", "PORT", target_.local_port, "Only with this one here")->needs(peer);
+  }
+
+  void AddBackends() {
+    CLI::App* backends = WithJson(AddTo(
+        app_, "backends", "List the backends of each pool, with their health and their peers; or change one.",
+        [this](Config config) {
+          return app_.get_subcommand("backends")->get_subcommands().empty()
+                     ? Backends(config, "list", backends_, format())
+                     : outcome_;
+        },
+        About::kPair, /*takes_file_by_place=*/false));
+    const auto with_pool = [&](CLI::App* command) {
+      Option(command, "--pool", "NAME", backends_.pool, "Which pool, if there are several");
+      return command;
+    };
+    const auto add = [&](const char* verb, const char* help) {
+      const auto run = [this, verb](Config config) { return Backends(config, verb, backends_, format()); };
+      return with_pool(WithJson(AddTo(*backends, verb, help, run, About::kPair, /*takes_file_by_place=*/false)));
+    };
+    with_pool(backends)->require_subcommand(0, 1);
+    CLI::App* adding = add("add", "Add a backend to the running pool.");
+    Option(adding, "address", "ADDRESS:PORT", backends_.address, "Where it listens")->required();
+    Option(adding, "--name", "NAME", backends_.backend, "By default, its address and port");
+    Option(adding, "--weight", "N", backends_.weight, "Its share of the peers")->capture_default_str();
+    CLI::App* drain = add("drain", "Give a backend no new peers, and wait until it has none.");
+    drain->add_flag("--force", backends_.force, "Move its peers to other backends");
+    CLI::App* remove = add("remove", "Move a backend's peers to the others, and take it out of the running pool.");
+    remove->add_flag("--force", backends_.force, "Even if no other backend would take them");
+    for (CLI::App* command : {drain, remove})
+      Option(command, "--timeout", "SECONDS", backends_.timeout_s, "Fail if it still has peers by then")
+          ->check(CLI::Range(0.0, 1e6));
+    for (CLI::App* command : {drain, remove, add("resume", "Undo a drain or a removal.")})
+      Option(command, "backend", "NAME", backends_.backend, "As `hitless backends` lists it")->required();
   }
 
   void AddMailbox() {
@@ -513,6 +554,7 @@ class CommandLine {
   Selection selection_;
   Target target_;
   CaptureOptions capture_;
+  BackendOptions backends_;
   MailboxOptions mailbox_;
   SpoolOptions spool_;
   InitOptions init_;

@@ -57,6 +57,19 @@ void PrintLink(const Json& link) {
   if (!link.at("warning").is_null()) PrintRow("WARNING", Text(link.at("warning")));
 }
 
+void PrintPool(const Json& pool) {
+  std::vector<std::string> down;
+  size_t taking = 0;
+  for (const Json& each : pool.at("backends")) {
+    if (each.at("mode") != "serving") continue;
+    each.at("health") == "healthy" ? void(++taking) : down.push_back(each.at("name"));
+  }
+  PrintRow("pool",
+           fmt::format("{}: {} peers; backends that take peers: {}{}", Text(pool.at("name")), Text(pool.at("peers")),
+                       taking, pool.at("accepts") ? "" : ", so it REFUSES new associations"));
+  if (!down.empty()) PrintRow("BACKEND DOWN", fmt::format("{}: see `hitless backends`", fmt::join(down, ", ")));
+}
+
 void PrintLoad(const Json& status) {
   if (!status.at("log_network").is_null()) {
     PrintRow("log", fmt::format("over {}, {} behind", Text(status.at("log_network")),
@@ -76,6 +89,7 @@ void PrintLoad(const Json& status) {
       PrintRow("SET ASIDE", fmt::format("{}: see `hitless mailbox list -a {}`", count, Text(application.at("name"))));
     }
   }
+  for (const Json& pool : status.value("pools", Json::array())) PrintPool(pool);
   PrintRow("associations", fmt::format("{}, holding {} inbound and {} outbound", Text(status.at("associations")),
                                        SizeText(status.at("inbound_bytes")), SizeText(status.at("outbound_bytes"))));
 }
@@ -203,6 +217,8 @@ absl::StatusOr<Json> Combine(const Pair& pair) {
 bool MessagesWaitForNobody(const Pair& pair) {
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (!primary.ok()) return false;
+  const auto refuses = [](const Json& pool) { return !pool.at("accepts").get<bool>(); };
+  if (std::ranges::any_of((*primary)->status->value("pools", Json::array()), refuses)) return true;
   const Json& applications = (*primary)->status->at("applications");
   return std::any_of(applications.begin(), applications.end(), [](const Json& each) {
     return each.value("stalled", false) || (!each.at("attached") && each.at("uncommitted") != 0);

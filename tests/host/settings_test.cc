@@ -22,7 +22,9 @@ application_tls = {ca_file = "one.key", certificate_file = "one.key", private_ke
 bgp = {local_as = 65010, router_as = 65000}
 spares = {link_interface = "link0", management_interface = "eth0"}
 application = [{name = "idle", key_file = "one.key"}, {name = "echo"}, {name = "b"}]
-listener = [{port = 2905, application = "echo"}]
+listener = [{port = 2905, application = "echo"}, {port = 1, pool = "p"}, {port = 5, pool = "p"}, {port = 6, pool = "c"}]
+pool.p = {backends = "192.0.2.11:1", backend = [{name = "n", addresses = "192.0.2.12", port = 1}]}
+pool.c = {backends = "192.0.2.13:1"}
 dial = [{port = 2905, application = "echo", addresses = "192.0.2.100"}]
 permit = [{application = "echo"}]
 peer.switch = {addresses = "192.0.2.100"}
@@ -38,7 +40,7 @@ limits = {}
 
 constexpr std::string_view kValues =
     R"(values = [true, false, 2, 3, 8, 40, 400, 2000, 4000, 30000, 2000000, "b", "c", "two.key",
-  "json", "warning", "etcd", "ip", "192.0.2.77", "203.0.113.9:7414", ["192.0.2.1", "192.0.2.2"]])";
+  "together", "keep", "p", "json", "warning", "etcd", "ip", "192.0.2.77", "203.0.113.9:7414", ["192.0.2.1", "192.0.2.2"]])";
 
 // It asks the parser which keys there are, so that a new one cannot be forgotten.
 class EveryKey : public testing::Test {
@@ -68,10 +70,15 @@ class EveryKey : public testing::Test {
       if (inner && inner->is_array_of_tables()) {
         ExpectEachNoticed(key + "[0]");
       } else if (inner && inner->is_table()) {
-        const std::map<std::string, std::string> named = {{"nodes", ".a"}, {"peer", ".switch"}, {"group", ".default"}};
+        const std::map<std::string, std::string> named = {
+            {"nodes", ".a"}, {"peer", ".switch"}, {"group", ".default"}, {"pool", ".p"}};
         ExpectEachNoticed(named.contains(key) ? key + named.at(key) : key);
+      } else if (key == "backend") {
+        ExpectEachNoticed(table + ".backend[0]");
       } else {
-        EXPECT_TRUE(IsNoticed(table, key)) << table << " " << key << ": unless SettingsOf lacks it, add to kValues";
+        // A listener has an application or a pool.
+        EXPECT_TRUE(IsNoticed(key == "pool" ? "listener[1]" : table, key))
+            << table << " " << key << ": unless SettingsOf lacks it, add to kValues";
       }
     }
   }

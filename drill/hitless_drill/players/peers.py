@@ -26,11 +26,12 @@ class Association(NamedTuple):
 
 
 def associations(setting):
-    """Associations are dealt to the peers in turn, and each has a port of its own there."""
+    """Associations are dealt to the peers in turn, and each has a port of its own there, or before a proxy anywhere."""
     peers = setting.workload.peers
     own = [setting.network.peer(peer, peers.addresses) for peer in range(peers.count)]
+    sharing = 1 if setting.workload.application.backends else peers.count
     return [
-        Association(index, index % peers.count, setting.network.peer_port(index, peers.count), own[index % peers.count])
+        Association(index, index % peers.count, setting.network.peer_port(index, sharing), own[index % peers.count])
         for index in range(peers.associations)
     ]
 

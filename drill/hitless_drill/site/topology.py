@@ -24,6 +24,10 @@ class Topology:
             elif host.cores:
                 setting.note(f"Each machine had {len(host.cores)} cores of its own.")
         self.peers = [self._peer(index) for index in range(peer_count)]
+        self.backends = [
+            self._on_peers_network(f"backend{index}", setting.network.peer(peer_count + index, 1))
+            for index in range(setting.workload.application.backends if setting.subject != "baseline" else 0)
+        ]
         self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
         self.routers = [
             routing.Router(setting, each, self._uplinked(each))
@@ -46,7 +50,7 @@ class Topology:
 
     @property
     def hosts(self):
-        others = (self.arbiter, *self.workers, self.visitor)
+        others = (self.arbiter, *self.workers, *self.backends, self.visitor)
         return [*self.machines.values(), *filter(None, others), *(each.host for each in self.routers), *self.peers]
 
     @property

@@ -3,7 +3,7 @@
 import json
 import secrets
 
-from ..players import peers
+from ..players import backends, peers
 from ..site import addresses, routing
 
 APPLICATION = "drill"
@@ -64,6 +64,9 @@ def _steering(setting):
 
 def associations_of(setting):
     """The [[listener]] or [[dial]] tables that meet the workload's peers."""
+    if setting.workload.application.backends:
+        listener = {"port": addresses.SCTP_PORT, "transport": setting.workload.peers.transport, "pool": APPLICATION}
+        return {"application": [], "listener": [listener], "pool": {APPLICATION: backends.pool_of(setting)}}
     common = {"transport": setting.workload.peers.transport, "application": APPLICATION}
     listener = {"listener": [{"port": addresses.SCTP_PORT, **common}]}
     if setting.workload.peers.initiator == "peer":

@@ -1,7 +1,7 @@
 """Hitless itself as the subject: one gateway with its application. pair.py adds the mate and the arbiter."""
 
 from ..errors import CannotRun
-from ..players import peers
+from ..players import backends, peers
 from ..players.player import Player
 from ..site import linux, routing
 from ..site.program import Program
@@ -54,7 +54,7 @@ class SingleGateway(Subject):
         return Program(f"gateway on {host.name}", command, self.setting.log(host.name)), path
 
     def application_hosts(self):
-        return self.topology.workers or list(self.topology.machines.values())
+        return self.topology.backends or self.topology.workers or list(self.topology.machines.values())
 
     def endpoints(self, host):
         """Where an application on the host finds the machines."""
@@ -67,6 +67,10 @@ class SingleGateway(Subject):
 
     def install_application(self):
         setting, hosts = self.setting, self.application_hosts()
+        if self.topology.backends:
+            self.backends = backends.Backends(setting, self.topology.backends)
+            self.applications, self.application_records = self.backends.players, [backends.RECORD]
+            return
         if setting.through_exec:
             return self._install_socket_program()
         self.application_records = [APPLICATION_RECORDS]
@@ -108,6 +112,13 @@ class SingleGateway(Subject):
 
     async def bring_up(self):
         self.topology.start_routing()
+        if self.backends:
+            for host in self.topology.backends:
+                host.start(self.applications[host.name])
+            await require(
+                lambda: all(each.ready for each in self.at_work()), self.topology.programs, "No backend started"
+            )
+            return await self.start_gateways()
         await self.start_gateways()
         await self.topology.require_routes()
         for host in self.application_hosts():

@@ -16,6 +16,7 @@ class Subject:
         self.servers = {}  # The program that speaks SCTP on each machine.
         self.applications = {}  # By the name of the host.
         self.application_records = []
+        self.backends = None
         self.history = []  # Of the arbiter's record.
         self.failures = []
         self._random = random.Random(setting.workload.seed)
@@ -50,6 +51,8 @@ class Subject:
 
     def at_work(self):
         """The instances that have the associations between them. One that is frozen or cut off has not heard otherwise."""
+        if self.backends:
+            return list(self.applications.values())
         running = [each for each in self.applications.values() if each.running and each.status["owner"]]
         if not (self.has_workers and running):
             return [self.owner()]

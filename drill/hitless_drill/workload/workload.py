@@ -79,6 +79,7 @@ class Traffic:
 class Application:
     placement: str = key("remote", one_of("remote", "local"))
     workers: int = key(1, integer(1, MAX_WORKERS))
+    backends: int = key(0, integer(0, MAX_WORKERS))
 
 
 @dataclass(frozen=True)
@@ -193,6 +194,11 @@ def _check_combinations(workload):
         raise BadKey(["peers", culprit], problem)
     if workload.application.workers > 1 and workload.application.placement != "remote":
         raise BadKey(["application", "workers"], "workers are remote instances")
+    if workload.application.backends and (workload.application.workers, workload.application.placement) != (
+        1,
+        "remote",
+    ):
+        raise BadKey(["application", "backends"], "backends take the place of workers and local instances")
     if not sum(weight for _, weight in traffic.sizes) > 0:
         raise BadKey(["traffic", "sizes"], "needs a size with a weight above 0")
     if any(at_s >= workload.duration_s for at_s, _, _ in traffic.bursts):

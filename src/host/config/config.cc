@@ -36,7 +36,7 @@ void ReadProcess(Section& file, Config& config) {
   file.ReadName("pair", config.pair);
   config.node.pair_name = config.pair;
   file.Require("key_file", R"("/etc/hitless/pair.key")");
-  file.Read("key_file", config.key);
+  if (file.Read("key_file", config.key)) file.Read("key_file", config.key_file);
   if (Key spare; file.Read("spare_key_file", spare)) config.spare_key = spare;
   file.Read("state_dir", config.state_dir);
   if (file.Read("run_dir", config.run_dir) &&

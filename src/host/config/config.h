@@ -7,6 +7,7 @@
 #include "host/config/certificates.h"
 #include "host/key.h"
 #include "node/config.h"
+#include "proxy/settings.h"
 
 // What the configuration file says; docs/configuration.md describes it key by key.
 namespace hitless::host {
@@ -105,6 +106,7 @@ struct Config {
   std::filesystem::path file;  // where it was read from
   std::string pair;
   Key key;
+  std::filesystem::path key_file;
   std::optional<Key> spare_key;  // accepted too, while the key is being changed
   std::filesystem::path state_dir = "/var/lib/hitless";
   std::filesystem::path run_dir = "/run/hitless";
@@ -136,6 +138,7 @@ struct Config {
   // journal/spares.md.
   std::optional<SparesConfig> spares;
   std::vector<ApplicationConfig> applications;
+  std::vector<proxy::PoolSettings> pools;
   Certificates application_tls;
   Duration max_stall = 3s;  // only for `hitless check`, which holds the timers to it
   node::Config node;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "host/config/pools.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::host {
@@ -104,35 +105,54 @@ void ReadLocalAddresses(Section& section, const sctp::Config& sctp, std::vector<
   }
 }
 
+void ReadGroupName(Section& section, const Groups& groups, sctp::PeerGroup& group) {
+  std::string name = "default";
+  section.Read("group", name);
+  if (const auto found = groups.find(name); found != groups.end()) {
+    group = found->second;
+  } else {
+    section.Reject("group", fmt::format("is unknown; add a [group.{}]", name));
+  }
+}
+
 // What listeners, dials and permits have in common.
-void ReadService(Section& section, const Config& config, const Groups& groups, auto& service) {
+void ReadService(Section& section, const Groups& groups, auto& service) {
   if constexpr (requires { service.port; }) {
     section.Require("port", "2905");
     section.ReadPort("port", service.port);
   }
   section.ReadChoice("transport", service.transport, {"udp", "ip"});
 
-  section.Require("application", R"("echo")");
-  if (section.Read("application", service.application) &&
-      std::none_of(config.applications.begin(), config.applications.end(),
-                   [&](const ApplicationConfig& known) { return known.name == service.application; })) {
-    section.Reject("application", fmt::format("is unknown; add an [[application]] named \"{}\"", service.application));
-  }
+  ReadGroupName(section, groups, service.group);
+}
 
-  std::string group = "default";
-  section.Read("group", group);
-  if (const auto found = groups.find(group); found != groups.end()) {
-    service.group = found->second;
-  } else {
-    section.Reject("group", fmt::format("is unknown; add a [group.{}]", group));
+void ReadApplication(Section& section, const Config& config, std::string& application) {
+  section.Require("application", R"("echo")");
+  if (section.Read("application", application) &&
+      std::ranges::count(config.applications, application, &ApplicationConfig::name) == 0) {
+    section.Reject("application", fmt::format("is unknown; add an [[application]] named \"{}\"", application));
   }
 }
 
-void ReadListeners(Section& file, const Groups& groups, Config& config) {
+// A pool stops listening while it has no backend, and that closes its port to everyone.
+void ReadPoolOfListener(Section& section, const std::set<std::string>& pools, std::string& pool) {
+  if (std::string application; section.Read("application", application))
+    section.Reject("pool", "takes the place of `application`; remove one of the two");
+  if (section.ReadName("pool", pool) && !pools.contains(pool))
+    section.Reject("pool", fmt::format("is unknown; add a [pool.{}] with its `backends`", pool));
+}
+
+PoolListeners ReadListeners(Section& file, const Groups& groups, Config& config) {
+  const std::set<std::string> pools = file.NamesIn("pool");
+  PoolListeners of_pools;
+  std::map<uint16_t, std::string> pool_of_port;  // empty for applications
   std::set<std::tuple<uint16_t, sctp::Transport, IpAddress>> open_to_all;
   file.Each("listener", [&](Section& section) {
-    sctp::Listener& listener = config.node.sctp.listeners.emplace_back();
-    ReadService(section, config, groups, listener);
+    const bool is_pools = section.Has("pool");
+    sctp::Listener& listener = (is_pools ? of_pools : config.node.sctp.listeners).emplace_back();
+    ReadService(section, groups, listener);
+    is_pools ? ReadPoolOfListener(section, pools, listener.application)
+             : ReadApplication(section, config, listener.application);
     ReadAllowed(section, config.node.sctp.peers, listener.allow);
     ReadLocalAddresses(section, config.node.sctp, listener.local_addresses);
     bool is_reachable = false;
@@ -140,17 +160,22 @@ void ReadListeners(Section& file, const Groups& groups, Config& config) {
       is_reachable |= !open_to_all.contains({listener.port, listener.transport, local});
       if (listener.allow.empty() && listener.port != 0) open_to_all.emplace(listener.port, listener.transport, local);
     }
-    if (!is_reachable && !open_to_all.empty()) {
+    const std::string pool = is_pools ? listener.application : "";
+    if (pool_of_port.try_emplace(listener.port, pool).first->second != pool) {
+      section.Reject("port", "belongs to an earlier listener, and a pool shares its port with nobody; choose another");
+    } else if (!is_reachable && !open_to_all.empty()) {
       section.Reject("port", "belongs to an earlier listener that allows every peer; give that one an `allow` list");
     }
   });
+  return of_pools;
 }
 
 void ReadDials(Section& file, const Groups& groups, Config& config) {
   std::set<std::tuple<IpAddress, uint16_t, uint16_t>> dialled;
   file.Each("dial", [&](Section& section) {
     sctp::Dial& dial = config.node.sctp.dials.emplace_back();
-    ReadService(section, config, groups, dial);
+    ReadService(section, groups, dial);
+    ReadApplication(section, config, dial.application);
     ReadLocalAddresses(section, config.node.sctp, dial.local_addresses);
     const sctp::LocalAddresses ours = sctp::Arrange(config.node.sctp, dial.local_addresses, {});
     dial.local_port = dial.port;
@@ -178,7 +203,8 @@ void ReadDials(Section& file, const Groups& groups, Config& config) {
 void ReadPermits(Section& file, const Groups& groups, Config& config) {
   file.Each("permit", [&](Section& section) {
     sctp::Permit& permit = config.node.sctp.permits.emplace_back();
-    ReadService(section, config, groups, permit);
+    ReadService(section, groups, permit);
+    ReadApplication(section, config, permit.application);
     section.ReadPort("first_port", permit.first_port);
     section.ReadPort("last_port", permit.last_port);
     section.ReadPort("udp_port", permit.udp_port);
@@ -201,9 +227,11 @@ void ReadPeers(Section& file, Config& config) {
   file.Table("limits", [&](Section& section) { ReadLimits(section, config.node.sctp); });
   file.EachNamed("peer",
                  [&](std::string_view name, Section& section) { ReadNamedPeer(section, name, config.node.sctp); });
-  ReadListeners(file, groups, config);
+  const PoolListeners of_pools = ReadListeners(file, groups, config);
   ReadDials(file, groups, config);
   ReadPermits(file, groups, config);
+  ReadPools(
+      file, of_pools, [&](Section& section, sctp::PeerGroup& group) { ReadGroupName(section, groups, group); }, config);
 }
 
 }  // namespace hitless::host

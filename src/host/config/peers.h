@@ -5,7 +5,8 @@
 
 namespace hitless::host {
 
-// Reads [peer.*], [group.*], [[listener]], [[dial]] and [limits]. The machines and applications must have been read.
+// Reads [peer.*], [group.*], [[listener]], [[dial]], [pool.*] and [limits]. The machines and applications must have
+// been read.
 void ReadPeers(Section& file, Config& config);
 
 }  // namespace hitless::host

@@ -95,6 +95,14 @@ bool Section::ReadKey(std::string_view key, Key& value, std::string& secret) {
   return node && Convert(key, *node, value, &secret);
 }
 
+std::set<std::string> Section::NamesIn(std::string_view key) const {
+  std::set<std::string> names;
+  if (const toml::table* const tables = table_[key].as_table()) {
+    for (const auto& [name, element] : *tables) names.emplace(name.str());
+  }
+  return names;
+}
+
 void Section::Table(std::string_view key, const std::function<void(Section&)>& read) {
   const toml::node* node = Find(key);
   const std::string title = fmt::format("[{}]", key);

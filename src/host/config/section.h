@@ -6,6 +6,7 @@
 #include <concepts>
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "base/address.h"
 #include "base/time.h"
@@ -37,6 +38,7 @@ class Section {
   ~Section();
 
   bool Has(std::string_view key) const { return table_.contains(key); }
+  std::set<std::string> NamesIn(std::string_view key) const;  // of each [key.name]
   void Require(std::string_view key, std::string_view example);
   void Reject(std::string_view key, std::string_view mend);  // at the key's line, or else at the section's
 

@@ -11,6 +11,7 @@
 #include "host/daemon/role_hook.h"
 #include "host/log.h"
 #include "host/loop/duty_cycle.h"
+#include "host/pools/pools.h"
 #include "host/retained/archivist.h"
 
 namespace hitless::host {
@@ -47,7 +48,8 @@ class Daemon {
     return result.get();
   }
 
-  Log& log() { return log_; }  // for any thread
+  Log& log() { return log_; }        // for any thread
+  Pools& pools() { return pools_; }  // likewise
   Archivist& archivist() { return archivist_; }
 
   // For other threads. It gives up soon, since a command must work without the arbiter. The backup is then made later.
@@ -107,6 +109,7 @@ class Daemon {
   Instant blocks_offered_at_ = kLongAgo;
   std::atomic<bool> offering_blocks_ = false;
   Archivist archivist_{config_, log_};
+  Pools pools_{log_};
   AdminServer admin_;
   // What must not hold up the loop, in order. The disk and the network must not wait for each other.
   using Chore = std::function<void()>;

@@ -143,6 +143,24 @@ void AddLoad(const node::Status& status, Scrape& scrape) {
   }
 }
 
+void AddPools(std::span<const PoolReport> pools, Scrape& scrape) {
+  for (const auto& [name, status, counters] : pools) {
+    const prometheus::Labels pool = {{"pool", name}};
+    scrape.EachCounter("pool_", counters, pool);
+    if (!status) continue;
+    scrape.Gauge("pool_accepts", "Whether some backend takes new peers", status->accepts, pool);
+    scrape.Gauge("pool_open_requests", "Requests that await a backend's answer", status->open_requests, pool);
+    for (const proxy::BackendStatus& each : status->backends) {
+      if (each.mode == proxy::Mode::kRemoved && each.peers == 0) continue;
+      const prometheus::Labels labels = {{"pool", name}, {"backend", each.settings.name}};
+      scrape.Gauge("backend_healthy", "Whether it passes its check", each.health == proxy::Health::kHealthy, labels);
+      scrape.Gauge("backend_serving", "Whether the operator lets it take peers", each.mode == proxy::Mode::kServing,
+                   labels);
+      scrape.Gauge("backend_peers", "The peers' associations that it has", each.peers, labels);
+    }
+  }
+}
+
 void AddRetainedReads(const Report& report, Scrape& scrape) {
   auto applications = report.retained.applications;
   for (const mailbox::ApplicationStatus& each : report.status.applications) applications.try_emplace(each.name);
@@ -250,6 +268,7 @@ std::string MetricsText(const Report& report, const std::optional<Census>& censu
   AddProcess(report, scrape);
   AddPair(report, scrape);
   AddLoad(report.status, scrape);
+  AddPools(report.pools, scrape);
   AddRetainedReads(report, scrape);
   AddSpools(report.status.spools, scrape);
   AddAwaitedMachines(report, scrape);

@@ -103,6 +103,7 @@ absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run) {
     return true;
   });
   if (!adopted) return unresponsive;
+  if (absl::Status pools = daemon.pools().Follow(*loaded); !pools.ok()) return pools;
   return reloaded;
 }
 

@@ -140,7 +140,8 @@ Report Report::Of(Daemon& daemon) {
                 .packets_sent = gateway.peers().sender().packets_queued(),
                 .packets_not_sent = gateway.peers().sender().packets_lost(),
                 .validities = daemon.config().validities(),
-                .retained = daemon.archivist().Measure(gateway.node())};
+                .retained = daemon.archivist().Measure(gateway.node()),
+                .pools = daemon.pools().reports()};
   if (report.mate_refused && !report.status.is_protected) report.status.why_unprotected = kWhyMateIsRefused;
   return report;
 }
@@ -187,6 +188,7 @@ std::string Report::ToJson(bool for_earlier_command) const {
       {"kept_bytes", status.kept_bytes},
       {"replication_lag_bytes", status.replication_lag_bytes},
       {"applications", Applications(status)},
+      {"pools", host::ToJson(pools)},
       {"spools", Spools(status)},
       {"spools_wait_for", status.spools_wait_for},
       {"spool_only_in_memory", status.spool_only_in_memory},

@@ -33,6 +33,7 @@ struct Report {
   uint64_t packets_not_sent = 0;
   std::vector<Validity> validities;
   Archivist::Figures retained;
+  std::vector<PoolReport> pools;
 
   static Report Of(Daemon& daemon);
   bool is_protected() const { return status.verdict.standing() == pair::Verdict::Standing::kProtected; }

@@ -225,6 +225,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   server.AddCommand("/spool/releases", std::bind_front(&ListReleases, std::ref(daemon)));
   server.AddCommand("/spool/seals", [&daemon](const AdminRequest&) { return ListSeals(daemon); });
   server.AddCommand("/spool/give-up", std::bind_front(&GiveUpMachine, std::ref(daemon)));
+  server.AddCommand("/backends", std::bind_front(&Pools::Execute, &daemon.pools()));
   AddMailboxCommands(server, daemon);
   using enum sctp::Directive;
   for (const auto& [path, directive] : {std::pair("/block", kBlock), {"/unblock", kUnblock}, {"/reset", kReset}}) {

@@ -34,6 +34,7 @@ absl::StatusOr<std::shared_ptr<const Credentials>> Credentials::Of(const Config&
                                                     application.name, application.user));
     }
   }
+  for (const proxy::PoolSettings& pool : config.pools) credentials->keys_[pool.name] = config.accepted_keys();
   credentials->keys_.merge(CourierIdentities(config));
   auto tls = TlsContext::ForServer(credentials->keys_, config.application_tls);
   if (!tls.ok()) return tls.status();

@@ -106,7 +106,7 @@ void ProxyBook::OnArrived(Conversation at, const Saying& saying, const Arrival& 
 // Its lineage is noted as it begins, and may just then be changing.
 bool ProxyBook::IsOfLostLineage(const Talk& talk) const {
   return circumstances_.lineage_broken() &&
-         (talk.lineage != circumstances_.recorded_lineage || circumstances_.rolled_back);
+         (talk.lineage != circumstances_.recorded_lineage || talk.lineage == 0 || circumstances_.rolled_back);
 }
 
 // What a lost lineage had is in its spools, which the other classes of run look at.
@@ -129,7 +129,9 @@ std::optional<std::string> ProxyBook::Outstanding(const Listed& listed) {
   for (Conversation number = 1; number < talks_.size(); ++number) {
     const Talk& talk = talks_[number];
     if (talk.ending || talk.other == 0) continue;
-    if (talks_[talk.other].ending && (talk.is_backends || !talk.is_disturbed))
+    // With enough faults, a close cannot be told from a backend's death.
+    const bool must_follow = talk.is_backends || (circumstances_.single_faults && !has_outages);
+    if (talks_[talk.other].ending && must_follow)
       return fmt::format("conversation {} has outlived its other leg", number);
   }
   return std::nullopt;

@@ -60,6 +60,8 @@ class ProxyBook {
   std::optional<std::string> Outstanding(const Listed& listed);
   Duration worst_stall() const { return worst_stall_; }
 
+  bool has_outages = false;  // of backends
+
  private:
   struct Entry {
     Conversation from = 0;

@@ -148,6 +148,7 @@ void ProxyScene::Excuse(ProxyBook::Talk& peer) const {
 
 void ProxyScene::BeginOutage(Backend& backend, size_t index, bool loses_state) {
   out_until_[index] = kNever;
+  book_.has_outages = true;
   for (Speaker* const leg : backend.speakers()) {
     leg->talk()->may_move = true;
     Disturb(*leg->talk());

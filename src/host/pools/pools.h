@@ -1,0 +1,39 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "host/admin/server.h"
+#include "host/pools/pool_thread.h"
+
+namespace hitless::host {
+
+// The proxies of a gateway's pools. Any thread may call it, but only the last two calls are brief enough for the loop.
+class Pools {
+ public:
+  explicit Pools(EventLog& log) : log_(log) {}
+
+  // Starts or changes each. One that the file no longer has goes on without backends, and so closes its peers.
+  absl::Status Follow(const Config& config);
+  // The body is {"pool": NAME, "verb": VERB, "backend": NAME}, and for `add` also "address" and "weight".
+  AdminReply Execute(const AdminRequest& request);
+
+  void SetBesidePrimary(bool is_beside_primary);
+  std::vector<PoolReport> reports() const;
+
+ private:
+  std::shared_ptr<PoolThread> Find(const std::string& name) const;
+
+  EventLog& log_;
+  std::mutex changing_;  // for the next one
+  Config config_;
+  mutable std::mutex mutex_;  // for the next two
+  std::map<std::string, std::shared_ptr<PoolThread>> threads_;
+  bool is_beside_primary_ = false;
+};
+
+inline constexpr std::array kBackendModeNames = {"serving", "draining", "emptying", "removed"};
+inline constexpr std::array kBackendHealthNames = {"unknown", "healthy", "refusing", "silent"};
+
+nlohmann::ordered_json ToJson(std::span<const PoolReport> reports);
+
+}  // namespace hitless::host

@@ -84,7 +84,9 @@ struct Context {
     return offer;
   }
 
-  bool MatesAddressIsUsable() const { return common.mate_serves_since != kNever || common.holds_mates_address; }
+  bool MatesAddressIsUsable() const {
+    return startup.addresses_move || common.mate_serves_since != kNever || common.holds_mates_address;
+  }
   // If no peer is waiting to hear from us, whatever can wait lets the messages go first that piled up in the takeover.
   bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + kBacklogLasts; }
   CookieStamp stamp() const { return {epoch, now - started}; }

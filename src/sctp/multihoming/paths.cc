@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include "sctp/types/addresses.h"
+
 namespace hitless::sctp {
 namespace {
 
@@ -16,6 +18,14 @@ Duration RoundTripOfHeartbeat(const Path& path) {
   const bool answered = path.heartbeat_sent_at != kLongAgo && path.answered_at >= path.heartbeat_sent_at;
   return answered && path.answered_at < path.heartbeat_sent_at + 1s ? path.answered_at - path.heartbeat_sent_at
                                                                     : Duration{};
+}
+
+// Some programs know their neighbour by the source address of its DATA. So where either machine may send from any of
+// our addresses, DATA keeps to the side of the handshake, whichever machine is the primary.
+Side SideOfData(const Context& context, const Tcb& tcb) {
+  const Config& config = context.config;
+  return context.startup.addresses_move ? SideOf(config, tcb.local_addresses.front()).value_or(config.side)
+                                        : config.side;
 }
 
 }  // namespace
@@ -117,20 +127,25 @@ bool Paths::WorkFrom(Side side) const {
 
 // RFC 7829, 3.2 and 4: the fewest errors, and between equals the order of preference. A path that has never worked
 // counts as having failed once. The destination's errors make the next choice differ at both ends (RFC 9260, 6.4.1).
+// But one timeout may be one lost packet, which is not to change a source address that could stay.
 uint64_t Paths::RankOf(const Path& path) const {
   const bool untried = !HasWorked(tcb_, path);
+  const bool is_usual = path.side == SideOfData(context_, tcb_);
+  const bool is_forgiven = context_.startup.addresses_move && is_usual && path.errors == 1;
   uint64_t rank = 0;
   const auto then = [&](uint64_t value, unsigned bits) {
     rank = rank << bits | std::min(value, (uint64_t{1} << bits) - 1);
   };
   then(!IsUsable(path), 1);
   then(!IsConfirmed(path), 1);
-  then(path.errors + untried, 23);
+  then((is_forgiven ? 0 : path.errors) + untried, 23);
   then(path.may_pass_only_heartbeats(), 1);
   then(path.heartbeat_lost_at != kNever && path.heartbeat_sent_at < silent_at_, 1);  // unanswered for a whole timeout
   then(DestinationOf(path).errors, 24);
   then(untried, 1);
   then(untried && !path.on_link, 1);
+  then(!is_usual, 1);
+  then(is_forgiven, 1);
   return rank;
 }
 
@@ -145,7 +160,7 @@ void Paths::CheckSteady() {
   const auto is_idle_or_on_best = [&](const Destination& each) {
     return each.retransmit_at == kNever || (&each == &DestinationOf(best) && each.data_from == best.local);
   };
-  if (errors_ == 0 && IsOwn(best) && RankOf(best) == 0 && !tcb_.addresses.list[best.destination].unreachable &&
+  if (errors_ == 0 && RankOf(best) == 0 && !tcb_.addresses.list[best.destination].unreachable &&
       absl::c_all_of(destinations_, is_idle_or_on_best)) {
     steady_best_ = &best - paths_.data();
   }

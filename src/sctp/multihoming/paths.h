@@ -123,8 +123,8 @@ class Paths {
   uint32_t silences() const { return errors_; }
   bool peer_unreachable() const { return errors_ > tcb_.group.association_max_retransmissions; }
 
-  // The paths are steady if the best is our own and flawless, and carries all that is in flight. DATA and SACKs then
-  // change nothing about any of them. It lasts from CheckSteady until an error, a suspicion or EndSteady.
+  // The paths are steady if the best is the usual one and flawless, and carries all that is in flight. DATA and SACKs
+  // then change nothing about any of them. It lasts from CheckSteady until an error, a suspicion or EndSteady.
   bool steady() const { return steady_best_.has_value(); }
   void CheckSteady();
   void EndSteady() { steady_best_.reset(); }

@@ -14,6 +14,7 @@ struct Startup {
   Duration dial_after{};                // no configured dial is made sooner
   Duration steer_after{};               // no peer is asked to change its primary path sooner
   Duration steer_from_adopted_after{};  // nor one that has answered at an address which we have adopted
+  bool addresses_move = false;          // Either machine may send from the other's address.
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
   bool is_first = false;         // No state is known to be lost, but the pair may be replacing another endpoint.

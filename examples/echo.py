@@ -9,7 +9,6 @@ lists such peers. If the process dies, its successor aborts them, so that none m
 
 import collections
 import contextlib
-import dataclasses
 import sys
 
 import hitless
@@ -93,7 +92,8 @@ def serve(client: hitless.Client) -> None:
         for event in client.receive():
             match event:
                 case hitless.Message():
-                    echoes.append(dataclasses.replace(event, stream=event.stream % streams[event.association]))
+                    event.stream %= streams[event.association]
+                    echoes.append(event)
                 case hitless.Up():
                     streams[event.association] = event.outbound_streams
                 case hitless.Down():

@@ -26,7 +26,7 @@ def interrupt(monkeypatch):
             raise Interrupt
 
         with monkeypatch.context() as patch, pytest.raises(Interrupt):
-            patch.setattr(hitless.events, "from_native", raise_interrupt)
+            patch.setattr(hitless.events, "all_from_native", raise_interrupt)
             call()
 
     return run

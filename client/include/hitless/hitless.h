@@ -256,6 +256,7 @@ void hitless_close(hitless_client* client);
 
 /* Receives at most `limit` events, and returns how many. They, and all that they point to, last until the next call. */
 size_t hitless_receive(hitless_client* client, size_t limit, int timeout_ms);
+/* They lie at equal distances, which a later library may make larger than your sizeof. */
 const hitless_event* hitless_event_at(const hitless_client* client, size_t index);
 int hitless_descriptor(const hitless_client* client);
 

@@ -81,7 +81,7 @@ class EventQueue:
         self.replace([])
 
     def replace(self, events: list[Event]) -> None:
-        last_places = {type(event): place for place, event in enumerate(events)}
+        last_places = dict(zip(map(type, events), itertools.count()))
         self._state, self._unread = (events, iter(events), last_places), (0, 0)
 
     def __bool__(self) -> bool:

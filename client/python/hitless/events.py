@@ -2,6 +2,7 @@
 
 import ctypes
 import enum
+import struct
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -229,14 +230,10 @@ class Answered(Event):
     answer: Answer
 
 
-def _message(event: native.Event) -> Message:
+def _unsent(event: native.Event) -> Message:
     flat = event.message
     payload = ctypes.string_at(flat.payload, flat.size)
-    name = event.name
-    name = MessageName(name.lineage, name.local_tag, name.peer_tag, name.tsn) if event.type == native.MESSAGE else None
-    return Message(
-        flat.association, payload, flat.stream, flat.payload_protocol, bool(flat.unordered), flat.context, name
-    )
+    return Message(flat.association, payload, flat.stream, flat.payload_protocol, bool(flat.unordered), flat.context)
 
 
 def _associations(event: native.Event) -> list[Up]:
@@ -278,7 +275,6 @@ def _has(event: native.Event, flag: int) -> bool:
 
 
 _CONVERTERS = {
-    native.MESSAGE: _message,
     native.UP: lambda flat: _associations(flat)[0],
     native.DOWN: lambda flat: Down(
         flat.association,
@@ -292,7 +288,7 @@ _CONVERTERS = {
     native.PATH_CHANGED: lambda flat: PathChanged(
         flat.association, flat.peer_address.decode(), _has(flat, native.PATH_UP)
     ),
-    native.SEND_FAILED: lambda flat: SendFailed(_message(flat), _has(flat, native.NEVER_SENT), flat.send_name),
+    native.SEND_FAILED: lambda flat: SendFailed(_unsent(flat), _has(flat, native.NEVER_SENT), flat.send_name),
     native.RESUMED: lambda flat: Resumed(
         _checkpoint(flat),
         _associations(flat),
@@ -344,7 +340,32 @@ def figures_from_native(flat: native.Figures) -> Figures:
 
 
 def from_native(flat: native.Event) -> Event:
+    """Any but a message."""
     event = _CONVERTERS[flat.type](flat)
     event.sequence = flat.sequence
     event.maybe_seen = _has(flat, native.MAYBE_SEEN)
     return event
+
+
+def all_from_native(address: int, stride: int, count: int) -> list[Event]:
+    """The events of an array. Nearly all are messages, for which this makes no call of Python's or of ctypes'."""
+    memory = ctypes.cast(address, ctypes.POINTER(ctypes.c_char))
+    fields = struct.iter_unpack(native.fields_of_message_event(stride), memory[: stride * count])
+    converted: list[Event] = []
+    new, new_tuple = object.__new__, tuple.__new__
+    for kind, flags, association, _, at, size, protocol, stream, unordered, lineage, ours, peers, tsn, number in fields:
+        if kind != native.MESSAGE:
+            converted.append(from_native(native.Event.from_address(address + stride * len(converted))))
+            continue
+        message = new(Message)
+        message.maybe_seen = flags & native.MAYBE_SEEN != 0
+        message.sequence = number
+        message.association = association
+        message.payload = memory[at - address : at - address + size]  # type: ignore[assignment]
+        message.stream = stream
+        message.payload_protocol = protocol
+        message.unordered = unordered != 0
+        message.context = 0
+        message.name = new_tuple(MessageName, (lineage, ours, peers, tsn))
+        converted.append(message)
+    return converted

@@ -1,6 +1,8 @@
 """hitless/hitless.h, restated for ctypes."""
 
 import ctypes
+import functools
+import struct
 from ctypes import POINTER, c_char_p, c_int, c_size_t, c_ssize_t, c_uint8, c_uint16, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
@@ -150,6 +152,26 @@ class Figures(ctypes.Structure):
     ]
 
 
+# ctypes takes longer for one field than struct does for a whole structure. So these are for what comes in thousands.
+MESSAGE_FIELDS = struct.Struct("@QQPNIHH")
+PROGRESS_FIELDS = struct.Struct("@QQPN")
+
+
+@functools.cache
+def fields_of_message_event(stride: int) -> str:
+    """The format of an Event's type, flags, message, name and sequence, in an array that has that stride."""
+    pieces, end = ["@"], 0
+    for field, codes in (
+        (Event.type, "iI"),
+        (Event.message, MESSAGE_FIELDS.format[1:]),
+        (Event.name, "QIIQ"),
+        (Event.sequence, "Q"),
+    ):
+        pieces.append(f"{field.offset - end}x{codes}")
+        end = field.offset + struct.calcsize(codes)
+    return "".join(pieces) + f"{stride - end}x"
+
+
 _NAME = "libhitless.so.2"
 _IN_BUILD_TREE = Path(__file__).parent.parent / _NAME
 _library = ctypes.CDLL(str(_IN_BUILD_TREE) if _IN_BUILD_TREE.exists() else _NAME)
@@ -163,15 +185,15 @@ _TICKET = POINTER(c_uint64)
 open_client = _function("open", c_void_p, POINTER(Options), c_char_p, c_size_t)
 close = _function("close", None, c_void_p)
 receive = _function("receive", c_size_t, c_void_p, c_size_t, c_int)
-event_at = _function("event_at", POINTER(Event), c_void_p, c_size_t)
+event_at = _function("event_at", c_void_p, c_void_p, c_size_t)
 descriptor = _function("descriptor", c_int, c_void_p)
 ownership = _function("ownership", c_uint64, c_void_p)
-send = _function("send_within", c_int, c_void_p, c_uint64, POINTER(Message), c_int, _TICKET)
+send = _function("send_within", c_int, c_void_p, c_uint64, c_char_p, c_int, _TICKET)
 full_association = _function("full_association", c_uint64)
 last_error = _function("last_error", POINTER(Error))
-_COMMIT = POINTER(Message), c_size_t, c_char_p, c_size_t, Entries, c_int, _TICKET
+_COMMIT = c_char_p, c_size_t, c_char_p, c_size_t, Entries, c_int, _TICKET
 commit = _function("commit_within", c_int, c_void_p, c_uint64, *_COMMIT)
-commit_progress = _function("commit_progress_within", c_int, c_void_p, c_uint64, POINTER(Progress), c_size_t, *_COMMIT)
+commit_progress = _function("commit_progress_within", c_int, c_void_p, c_uint64, c_char_p, c_size_t, *_COMMIT)
 shutdown = _function("shutdown", c_int, c_void_p, c_uint64, _TICKET)
 abort = _function("abort", c_int, c_void_p, c_uint64, _TICKET)
 listen = _function("listen", c_int, c_void_p, c_uint16, c_uint64, POINTER(Tuning), _TICKET)

@@ -13,6 +13,7 @@ class RecordStream {
   void Feed(ByteView bytes) { input_ = bytes; }
   // The record is valid until the next call.
   std::optional<RawRecord> Next();
+  bool has_copied() const { return partial_returned_; }  // Otherwise the record lasts as long as the input.
 
   // An empty or oversized record was announced, so the stream has lost its framing for good.
   bool broken() const { return broken_; }

@@ -154,8 +154,8 @@ AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationI
   }
   const sctp::Message message{Payload(item->payload), item->payload_protocol, item->stream, item->unordered};
   const bool is_send = item->reason == AsideItem::Reason::kUnsent;
-  const std::optional<Permit> permit = PermitRemoval(proof::SuccessorInTurn{
-      !is_send || service_.associations.TakingOf(*id, application_, item->stream) != sctp::Store::Taking::kNo});
+  const std::optional<Permit> permit =
+      PermitRemoval(proof::SuccessorInTurn{!is_send || service_.associations.Takes(*id, application_, item->stream)});
   if (!permit) return fmt::format("the association of {} is closing, or has no stream {}", name, item->stream);
   if (is_send) {
     // It is relayed from a seat that no worker has, so it disturbs no owner's count of its own sends.

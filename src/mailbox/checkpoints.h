@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "base/byte_buffer.h"
@@ -14,21 +15,26 @@ namespace hitless::mailbox {
 class Checkpoints {
  public:
   void Set(const AssociationCheckpoint& checkpoint);
-  // Sets them in order, and returns what Undo needs to take that back.
-  ByteBuffer Replace(std::span<const AssociationCheckpoint> checkpoints);
+  // Sets them in order, but only in the next call of Settle or Set, so that a shard can do it. What it returns is
+  // then what Undo needs to take that back.
+  std::shared_ptr<const ByteBuffer> Replace(std::span<const AssociationCheckpoint> checkpoints);
+  void Settle();
   void Undo(ByteView replaced);
 
-  bool contains(AssociationId id) const { return !Of(id).empty(); }
+  // These show what has been settled. The first reads no line that a replacement writes.
+  bool contains(AssociationId id) const {
+    const auto found = present_.find(id.value / 64);
+    return found != present_.end() && (found->second >> id.value % 64 & 1) != 0;
+  }
   // Empty if it has none. It is valid until the next change.
   ByteView Of(AssociationId id) const {
     const Value* const value = Find(id);
     return value ? ByteView(*value) : ByteView();
   }
-  void Expect(AssociationId id) const { PrefetchLine(Find(id)); }
   const absl::btree_set<AssociationId>& ids() const { return ids_; }
   size_t size() const { return ids_.size(); }
   size_t bytes() const { return bytes_; }
-  bool empty() const { return ids_.empty(); }
+  bool empty() const { return ids_.empty() && unsettled_.empty(); }
 
   friend bool operator==(const Checkpoints& a, const Checkpoints& b);
 
@@ -43,11 +49,14 @@ class Checkpoints {
     Group* const group = groups_.Find(GroupOf(id));
     return group ? &(*group)[id.value % kIdsInGroup] : nullptr;
   }
+  void Overwrite(const AssociationCheckpoint& checkpoint);
   void Resize(const AssociationCheckpoint& checkpoint);
 
   sctp::IdMap<Group> groups_;
   absl::btree_set<AssociationId> ids_;
+  absl::flat_hash_map<uint64_t, uint64_t> present_;  // the same, as a bit for each
   size_t bytes_ = 0;
+  std::vector<std::shared_ptr<ByteBuffer>> unsettled_;  // each encodes some AssociationCheckpoints
 };
 
 }  // namespace hitless::mailbox

@@ -1,21 +1,27 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/record_stream.h"
 #include "mailbox/protocol.h"
 
 namespace hitless::mailbox {
 
-// A frame from a library, decoded and ready to be carried out. It owns all that it refers to, so it may change threads.
-struct ReadFrame {
-  // Asks the cache for what the server will read. That is no byte of any payload.
-  void Prefetch() const;
+// The sends of one or more frames, as the loop and the shards want them. It never changes once it has been read.
+struct SendList {
+  ByteBuffer bytes;  // that the views of those frames point into
+  std::vector<frame::Outgoing> all;
+  std::vector<AssociationId> ids;  // of each of those
+  bool are_sizes_valid = true;
+};
 
+// A frame from a library, decoded and ready to be carried out. It owns all that it refers to, so it may change threads.
+//
+// A commit's sends have been moved to `sends`. A Send stands for all there, which came in frames of consecutive
+// numbers.
+struct ReadFrame {
   uint64_t end = 0;  // how many bytes of the connection it takes to have this frame
   std::variant<frame::FromLibrary, frame::Refusal> content;
-  absl::InlinedVector<Payload, 1> payloads;  // one for each of its sends
-  Bytes fields;                              // that the content's views point into
+  std::shared_ptr<const SendList> sends;
+  ByteBuffer fields;  // that the content's views point into, if it has no `sends`
 };
 
 // Does all the work on a connection's bytes that needs no state of the node, so that the host may do it on any thread.
@@ -26,8 +32,15 @@ class FrameReader {
   void Read(ByteView bytes, std::vector<ReadFrame>& frames);
 
  private:
+  void Gather(const frame::Send& send, std::vector<ReadFrame>& frames);
+  void EndGathering(std::vector<ReadFrame>& frames);
+
   RecordStream records_{frame::kMaxHelloSize};
   uint64_t end_ = 0;  // of the last frame
+  // Sends that have no ReadFrame yet. Their payloads are still in the input.
+  std::vector<frame::Outgoing> gathered_;
+  RequestNumber first_gathered_;
+  size_t gathered_bytes_ = 0;
 };
 
 }  // namespace hitless::mailbox

@@ -27,6 +27,13 @@ void Mailbox::Append(Received&& message) { Enter(PushBack(Delivery(std::move(mes
 
 void Mailbox::Append(Notice notice) { Enter(PushBack(Delivery(std::move(notice)))); }
 
+void Mailbox::Append(Stretch&& stretch, bool may_have_notices) {
+  if (may_have_notices) EachMark(stretch.notices(), [&](size_t index) { Enter(stretch[index]); });
+  stretch.first = position_.last.next();
+  position_.last = stretch.last();
+  deliveries_.PushBack(std::move(stretch));
+}
+
 void Mailbox::Claim(InstanceId owner) {
   if (owner != position_.owner) Retire({{Seat{.instance = position_.owner, .last_request = position_.last_request}}});
   position_.owner = owner;
@@ -180,15 +187,17 @@ void Mailbox::Commit(const Committed& commit, Removed& removed) {
   deliveries_.OnCursorMoved(position_.committed);
   if (checkpoint) removed.checkpoint = std::exchange(position_.checkpoint, *checkpoint);
   removed.checkpoints = checkpoints_.Replace(selection.checkpoints);
-  for (const Stretch& stretch : removed.deliveries)  // In a loop of their own, the searches overlap.
-    stretch.Each([&](DeliveryNumber, const Delivery& each) { associations_->ExpectRefund(each.association()); });
-  for (const Stretch& stretch : removed.deliveries)
-    stretch.Each([&](DeliveryNumber, const Delivery& each) { Leave(each); });
+  for (const Stretch& stretch : removed.deliveries) {
+    EachMark(stretch.notices(), [&](size_t index) {
+      checkpoints_.Settle();  // No later commit may find the checkpoint of an association whose Down is consumed.
+      Leave(stretch[index]);
+    });
+  }
 }
 
 void Mailbox::RestoreCheckpoints(const Removed& removed) {
   if (removed.checkpoint) position_.checkpoint = *removed.checkpoint;
-  checkpoints_.Undo(removed.checkpoints);
+  if (removed.checkpoints) checkpoints_.Undo(*removed.checkpoints);
 }
 
 bool Mailbox::SetCheckpoint(const AssociationCheckpoint& checkpoint) {

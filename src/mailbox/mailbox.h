@@ -25,7 +25,7 @@ class Mailbox {
   struct Removed {
     std::vector<Stretch> deliveries;
     std::optional<Bytes> checkpoint;
-    ByteBuffer checkpoints;  // for Checkpoints::Undo
+    std::shared_ptr<const ByteBuffer> checkpoints;  // for Checkpoints::Undo
   };
 
   Mailbox(sctp::Store& associations, Position position)
@@ -34,6 +34,7 @@ class Mailbox {
   void AppendCharged(Received&& message);  // as the associations' store delivers it
   void Append(Received&& message);
   void Append(Notice notice);
+  void Append(Stretch&& stretch, bool may_have_notices);  // whose messages are charged
   void Claim(InstanceId owner);
   void Regroup(std::span<const WorkerId> workers);
   [[nodiscard]] bool PassSeat(uint32_t seat, WorkerId worker);
@@ -45,7 +46,9 @@ class Mailbox {
   WorkerId EndConnect(AssociationId id);  // returns who asked, if a worker did
   bool Fits(const Committed& commit) const;
   std::vector<Stretch> ConsumedBy(DeliveryNumber through, const Selection& selection) const;  // if they fit
-  void Commit(const Committed& commit, Removed& removed);                                     // likewise
+  // Likewise. The caller owes SettleCheckpoints, and the refunds of the messages that it removes.
+  void Commit(const Committed& commit, Removed& removed);
+  void SettleCheckpoints() { checkpoints_.Settle(); }
   void RestoreCheckpoints(const Removed& removed);
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
   // Whether the numbers of a commit are in order, and on the right sides of the cursor.
@@ -55,6 +58,7 @@ class Mailbox {
   [[nodiscard]] bool MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
   [[nodiscard]] bool MoveAsideFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
 
+  void ChecksumIfBehindBacklog(const Delivery& delivery) const;
   void ChargeAll() const;  // after sctp::Store::ClearUnread
 
   const Position& position() const { return position_; }
@@ -97,7 +101,6 @@ class Mailbox {
 
  private:
   void Retire(std::span<const Seat> seats);
-  void ChecksumIfBehindBacklog(const Delivery& delivery) const;
   void Enter(const Delivery& delivery);
   const Delivery& PushBack(Delivery&& delivery);
   void Leave(const Delivery& delivery);

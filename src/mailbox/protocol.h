@@ -10,6 +10,7 @@
 #include "mailbox/share.h"
 #include "mailbox/spool_releases.h"
 #include "sctp/state/standing_orders.h"
+#include "sctp/types/sends.h"
 
 // The frames between the client library and a gateway, as records of base/codec.h. See docs/application-protocol.md.
 namespace hitless::mailbox::frame {
@@ -139,18 +140,7 @@ struct Consumed {
   static void Fields(auto& self, auto&& visit) { visit(self.through); }
 };
 
-// The payload stays in the caller's buffer, or in the frame, until the send is queued.
-struct Outgoing {
-  AssociationId association;
-  uint64_t context = 0;
-  ByteView payload;
-  uint32_t payload_protocol = 0;
-  uint16_t stream = 0;
-  bool unordered = false;
-  static void Fields(auto& self, auto&& visit) {
-    visit(self.association, self.context, self.stream, self.unordered, self.payload_protocol, self.payload);
-  }
-};
+using sctp::Outgoing;
 
 struct Send {
   static constexpr uint8_t kType = 6;

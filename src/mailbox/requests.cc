@@ -18,9 +18,31 @@ using frame::Refusal;
 constexpr size_t kSendMemorySlack = 64 * kMiB;
 
 using Sending = std::optional<sctp::Store::Sending>;
-using Taking = sctp::Store::Taking;
 
 Refusal NotInShare() { return {Fault::kMalformed, "a worker's request reaches beyond its share"}; }
+
+class AcceptedSends final : public sctp::Sends {
+ public:
+  // `relaying` is the share of a worker that may send beyond it.
+  AcceptedSends(const Service& service, Counters& counters, Requests::Sends list, RequestNumber first, Share relaying)
+      : service_(service), counters_(counters), list_(std::move(list)), first_(first), relaying_(relaying) {}
+
+  RequestNumber NumberOf(size_t index) const override {
+    return relaying_.Has(all[index].association) ? first_ + index : sctp::RelayedNumber(relaying_.seat, first_ + index);
+  }
+  void Return(size_t index) const override {
+    ++counters_.sends_returned;
+    const bool may_have_left = ids[index] < service_.associations.first_since_wal();
+    service_.recorder.Record(Returned{application, ids[index], Make(index), may_have_left});
+  }
+
+ private:
+  Service service_;
+  Counters& counters_;
+  Requests::Sends list_;
+  RequestNumber first_;
+  Share relaying_;
+};
 
 }  // namespace
 
@@ -35,34 +57,38 @@ Requests::Requests(const Service& service, const sctp::Config& config, const Sen
       counters_(counters),
       last_(mailbox.position().LastRequestOf(share)) {}
 
-Requests::Outcome Requests::Execute(const frame::Send& send, std::span<Payload> payloads) {
-  if (IsSpent(send.number)) return {};
-  if (Outcome refusal = CheckNext(send.number)) return refusal;
-  if (Outcome refusal = Check(send.outgoing)) return refusal;
-  Queue(send.outgoing, std::move(payloads.front()));
-  return {};
+Requests::Outcome Requests::Execute(const frame::Send& first, const Sends& sends) {
+  const size_t count = sends->all.size();
+  size_t begin = 0;
+  while (begin < count && IsSpent(first.number + begin)) ++begin;
+  if (begin == count) return {};
+  if (Outcome refusal = CheckNext(first.number + begin)) return refusal;
+  Outcome refusal;
+  size_t end = AreClearlyFine(*sends) ? count : begin;
+  while (end < count && !(refusal = Check(sends->all[end]))) ++end;
+  Queue(sends, begin, end);
+  return refusal;
 }
 
-Requests::Outcome Requests::Execute(const frame::Commit& commit, std::span<Payload> payloads) {
-  if (IsSpent(commit.first + commit.sends.size())) return {};
+Requests::Outcome Requests::Execute(const frame::Commit& commit, const Sends& sends) {
+  const size_t count = sends->all.size();
+  sctp::PrefetchAll(sends->ids);
+  if (commit.selection) {
+    sctp::PrefetchAll(commit.selection->released);
+    sctp::PrefetchAll(commit.selection->checkpoints);
+  }
+  if (IsSpent(commit.first + count)) return {};
   if (Outcome refusal = CheckNext(commit.first)) return refusal;
   if (Outcome refusal = share_.is_workers() ? CheckShare(commit) : CheckSelection(commit)) return refusal;
-  if (commit.sends.size() > frame::kMaxSendsInCommit) return Refusal{Fault::kMalformed, "a commit has too many sends"};
+  if (count > frame::kMaxSendsInCommit) return Refusal{Fault::kMalformed, "a commit has too many sends"};
   if (commit.checkpoint && commit.checkpoint->size() > kMaxCheckpointSize) {
     return Refusal{Fault::kMalformed, "a checkpoint is too large"};
   }
-  for (size_t index = 0; index < commit.sends.size(); ++index) {
-    if (index % sctp::kLookAhead == 0) Expect(std::span(commit.sends).subspan(index));
-    if (Outcome refusal = Check(commit.sends[index])) return refusal;
+  for (size_t index = AreClearlyFine(*sends) ? count : 0; index < count; ++index) {
+    if (Outcome refusal = Check(sends->all[index])) return refusal;
   }
 
-  for (size_t index = 0; index < commit.sends.size(); ++index) {
-    constexpr size_t kStillWarm = 128;
-    if (index % sctp::kLookAhead == 0 && commit.sends.size() > kStillWarm) {
-      Expect(std::span(commit.sends).subspan(index));
-    }
-    Queue(commit.sends[index], std::move(payloads[index]));
-  }
+  Queue(sends, 0, count);
   if (share_.is_workers()) {
     const std::vector<DeliveryNumber>& consumed = commit.selection->released;
     const DeliveryNumber through = consumed.empty() ? DeliveryNumber{} : consumed.back();
@@ -76,10 +102,10 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit, std::span<Paylo
   return {};
 }
 
-Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, std::span<Payload> payloads) {
+Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, const Sends& sends) {
   const RequestNumber before = last_;
   relays_ = true;
-  Outcome refusal = Execute(static_cast<const frame::Commit&>(commit), payloads);
+  Outcome refusal = Execute(static_cast<const frame::Commit&>(commit), sends);
   relays_ = false;
   const Table* const table = service_.store.FindTable(application_);
   if (last_ == before || (table && commit.changes.empty())) return refusal;
@@ -165,19 +191,25 @@ Requests::Outcome Requests::CheckConsumed(DeliveryNumber through) const {
   return Refusal{Fault::kMalformed, fmt::format("delivery {} has not been made", through.value)};
 }
 
+bool Requests::AreClearlyFine(const SendList& sends) const {
+  const auto is_ours = [&](AssociationId id) { return share_.Has(id); };
+  return sends.are_sizes_valid && !(service_.associations.has_long_send_queues() && KnowsWholeQueues()) &&
+         !IsSendMemoryFull(true) && !IsSendMemoryFull(false) &&
+         (relays_ || !share_.is_workers() || std::ranges::all_of(sends.ids, is_ours));
+}
+
 Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   if (!share_.Has(outgoing.association) && !relays_) return NotInShare();
   const size_t size = outgoing.payload.size();
   if (size == 0 || size > sctp::kMaxMessageSize) {
     return Refusal{Fault::kMalformed, fmt::format("a message of {} bytes cannot be sent", size)};
   }
-  const Taking taking = service_.associations.TakingOf(outgoing.association, application_, outgoing.stream);
-  const Sending sending =
-      taking == Taking::kMayBeFull ? service_.associations.SendingOf(outgoing.association) : std::nullopt;
+  const bool takes = service_.associations.Takes(outgoing.association, application_, outgoing.stream);
+  const Sending sending = takes ? service_.associations.SendingOf(outgoing.association) : std::nullopt;
   if (sending && sending->queued >= frame::kSendBufferSlack * sending->buffer && KnowsWholeQueues()) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
-  if (IsSendMemoryFull(taking != Taking::kNo)) return Refusal{Fault::kOverrun, "the send memory is full"};
+  if (IsSendMemoryFull(takes)) return Refusal{Fault::kOverrun, "the send memory is full"};
   return {};
 }
 
@@ -195,25 +227,15 @@ bool Requests::IsSendMemoryFull(bool for_association) const {
          service_.associations.OutboundBytesOf(application_) >= own_limit;
 }
 
-void Requests::Expect(std::span<const frame::Outgoing> sends) const {
-  absl::InlinedVector<AssociationId, sctp::kLookAhead> ids;
-  for (size_t i = 0; i < std::min(sends.size(), sctp::kLookAhead); ++i) ids.push_back(sends[i].association);
-  service_.engine.Expect(ids);
-}
-
-void Requests::Queue(const frame::Outgoing& outgoing, Payload&& payload) {
-  last_ = last_.next();
-  ++counters_.sends;
-  sctp::Send send{relays_ && !share_.Has(outgoing.association) ? sctp::RelayedNumber(share_.seat, last_) : last_,
-                  outgoing.context,
-                  {std::move(payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
-  if (service_.associations.TakingOf(outgoing.association, application_, outgoing.stream) != Taking::kNo) {
-    service_.engine.Send(outgoing.association, std::move(send));
-  } else {
-    ++counters_.sends_returned;
-    const bool may_have_left = outgoing.association < service_.associations.first_since_wal();
-    service_.recorder.Record(Returned{application_, outgoing.association, std::move(send), may_have_left});
-  }
+void Requests::Queue(const Sends& sends, size_t first, size_t end) {
+  if (first == end) return;
+  auto accepted = std::make_unique<AcceptedSends>(service_, counters_, sends, last_.next(), relays_ ? share_ : Share{});
+  accepted->application = application_;
+  accepted->all = std::span(sends->all).subspan(first, end - first);
+  accepted->ids = std::span(sends->ids).subspan(first, end - first);
+  last_ = last_ + (end - first);
+  counters_.sends += end - first;
+  service_.engine.Send(std::move(accepted));
 }
 
 Requests::Outcome Requests::CheckSelection(const frame::Commit& commit) const {
@@ -231,7 +253,6 @@ Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
   if (!commit.selection) return NotInShare();
   const auto& [set_aside, consumed, checkpoints] = *commit.selection;
   const auto fits = [&](const AssociationCheckpoint& each) {
-    mailbox_.checkpoints().Expect(each.association);
     PrefetchLine(each.bytes.data());
     return share_.Has(each.association) && each.bytes.size() <= kMaxAssociationCheckpointSize;
   };
@@ -276,20 +297,22 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
     const Sending sending = service_.associations.SendingOf(each.association);
     return sending ? sending->application != application_ : !mailbox_.IsClosing(each.association);
   });
-  reopened_.clear();
   const bool keeps_checkpoints = !selection.checkpoints.empty() || !mailbox_.checkpoints().empty();
-  if (!(keeps_checkpoints && mailbox_.has_closing()) && !service_.engine.has_narrow_windows()) {
-    return RecordCommit(through, checkpoint, std::move(selection));  // As a rule, nothing more comes of it.
+  if (keeps_checkpoints && mailbox_.has_closing()) {
+    const Overloaded remove{[&](const Down& down) {
+                              selection.checkpoints.push_back({down.info.id, {}});
+                            },
+                            [](const auto&) {}};
+    for (const Stretch& stretch : mailbox_.ConsumedBy(through, selection))
+      EachMark(stretch.notices(), [&](size_t index) { stretch[index].Visit(remove); });
   }
-  const Overloaded note{[&](const Received& received) { reopened_.push_back(received.association); },
-                        [&](const Down& down) {
-                          if (keeps_checkpoints) selection.checkpoints.push_back({down.info.id, {}});
-                        },
-                        [](const auto&) {}};
-  for (const Stretch& stretch : mailbox_.ConsumedBy(through, selection))
-    stretch.Each([&](DeliveryNumber, const Delivery& delivery) { delivery.Visit(note); });
   RecordCommit(through, checkpoint, std::move(selection));
-  for (const AssociationId id : reopened_) service_.engine.OnWindowOpened(id);
+  if (!service_.engine.has_narrow_windows()) return;
+  for (const Stretch& stretch : service_.store.consumed().back().deliveries) {
+    stretch.Each([&](DeliveryNumber, const Delivery& delivery) {
+      if (delivery.received()) service_.engine.OnWindowOpened(delivery.received()->association);
+    });
+  }
 }
 
 }  // namespace hitless::mailbox

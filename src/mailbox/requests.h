@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mailbox/counters.h"
-#include "mailbox/protocol.h"
+#include "mailbox/frame_reader.h"
 #include "mailbox/send_memory.h"
 #include "mailbox/service.h"
 #include "sctp/types/config.h"
@@ -17,11 +17,12 @@ class Requests {
   Requests(const Service& service, const sctp::Config& config, const SendMemory& send_memory, const Mailbox& mailbox,
            std::string application, Share share, Counters& counters);
 
-  // It takes the payloads, one for each of the request's sends.
-  Outcome Execute(const auto& request, std::span<Payload>) { return Execute(request); }
-  Outcome Execute(const frame::Send& send, std::span<Payload> payloads);
-  Outcome Execute(const frame::Commit& commit, std::span<Payload> payloads);
-  Outcome Execute(const frame::RelayCommit& commit, std::span<Payload> payloads);  // whose changes are sound
+  // As in ReadFrame.
+  using Sends = std::shared_ptr<const SendList>;
+  Outcome Execute(const auto& request, const Sends&) { return Execute(request); }
+  Outcome Execute(const frame::Send& first, const Sends& sends);
+  Outcome Execute(const frame::Commit& commit, const Sends& sends);
+  Outcome Execute(const frame::RelayCommit& commit, const Sends& sends);  // whose changes are sound
   Outcome Execute(const frame::Consumed& consumed);
   Outcome Execute(const frame::Close& close);
   Outcome Execute(const frame::Order& request);
@@ -35,12 +36,13 @@ class Requests {
  private:
   bool IsSpent(RequestNumber number);
   Outcome CheckNext(RequestNumber number) const;
+  // Whether Check would surely pass them all. It reads nothing of any association.
+  bool AreClearlyFine(const SendList& sends) const;
   Outcome Check(const frame::Outgoing& outgoing) const;
   bool KnowsWholeQueues() const;
   bool IsSendMemoryFull(bool for_association) const;
   Outcome CheckConsumed(DeliveryNumber through) const;
-  void Expect(std::span<const frame::Outgoing> sends) const;
-  void Queue(const frame::Outgoing& outgoing, Payload&& payload);
+  void Queue(const Sends& sends, size_t first, size_t end);
   Outcome CheckSelection(const frame::Commit& commit) const;
   Outcome CheckShare(const frame::Commit& commit) const;
   Selection SelectOnly(std::span<const DeliveryNumber> consumed, DeliveryNumber through) const;
@@ -58,7 +60,6 @@ class Requests {
   RequestNumber last_;
   uint64_t consumed_ = 0;
   bool relays_ = false;  // the request in hand
-  std::vector<AssociationId> reopened_;
 };
 
 }  // namespace hitless::mailbox

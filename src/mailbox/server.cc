@@ -149,7 +149,6 @@ std::optional<Refusal> Server::HandleOrFail(Connection& connection, ReadFrame& r
 std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
   const auto* const decoded = std::get_if<frame::FromLibrary>(&read.content);
   if (!decoded) return std::get<Refusal>(read.content);
-  read.Prefetch();
   if (connection.greeted == std::holds_alternative<frame::Hello>(*decoded)) {
     return Refusal{Fault::kMalformed, "Hello must be the first frame, and only the first"};
   }
@@ -174,7 +173,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
           },
           [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
           [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
-          [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.payloads); },
+          [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.sends); },
           [&](const frame::Yield&) {
             if (attachment) Depose(connection, Ending::kAsked);
             return Outcome();
@@ -201,7 +200,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
             return Outcome();
           },
           [&](const auto& request) {
-            return attachment ? attachment->requests().Execute(request, read.payloads) : Outcome();
+            return attachment ? attachment->requests().Execute(request, read.sends) : Outcome();
           }},
       *decoded);
 }
@@ -409,10 +408,21 @@ void Server::Serve(Instant now, Service service) {
   send_memory_ = SendMemory(service.associations.outbound_bytes());
   last_inherited_.clear();
   for (const auto& [name, mailbox] : service.store.mailboxes()) last_inherited_[name] = mailbox.position().last;
-  service.store.Watch([this](const std::string& application, AssociationId id, RequestNumber through) {
-    if (Connection* owner = FindAttached(application, id)) owner->attachment->OnConfirmed(id, through);
-  });
+  service.store.Watch(std::bind_front(&Server::OnConfirmed, this));
   ChangeTerm(now);
+}
+
+void Server::OnConfirmed(const std::string& application, std::span<const Confirmation> confirmations) {
+  absl::InlinedVector<Attachment*, 16> by_seat(
+      std::max<size_t>(service_->store.PositionOf(application).seats.size(), 1));
+  for (const auto& [id, connection] : connections_) {
+    std::optional<Attachment>& attachment = connection->attachment;
+    if (attachment && connection->application == application && attachment->share().seat < by_seat.size())
+      by_seat[attachment->share().seat] = &*attachment;
+  }
+  for (const auto& [id, through] : confirmations) {
+    if (Attachment* const owner = by_seat[id.value % by_seat.size()]) owner->OnConfirmed(id, through);
+  }
 }
 
 void Server::Withdraw(Instant now) {

@@ -121,7 +121,7 @@ class Server {
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
   std::optional<frame::Refusal> OnSetAside(const Connection& connection, const frame::SetAside& request);
   std::optional<frame::Refusal> OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
-                                              std::span<Payload> payloads);
+                                              const std::shared_ptr<const SendList>& sends);
   std::optional<uint64_t> TableRoomOf(const std::string& application) const;
   frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;
   void NoteFailure(const Connection& connection);
@@ -131,6 +131,7 @@ class Server {
   bool HasLetGo(uint32_t former_owner) const;
   void Rename(Connection& connection, InstanceId instance);
   bool DeliverTo(Connection& connection);
+  void OnConfirmed(const std::string& application, std::span<const Confirmation> confirmations);
   void OnPing(Connection& connection, const frame::Ping& ping);
   bool ReviewDisputes();
   Instant ConsiderCandidate(Instant now, Connection& candidate);

@@ -24,7 +24,7 @@ std::optional<uint64_t> Server::TableRoomOf(const std::string& application) cons
 // The library keeps to what the last Role said, but that may no longer hold. It would repeat a refused commit for ever.
 // A deposition drops the commit instead, and the library then knows better.
 std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
-                                                    std::span<Payload> payloads) {
+                                                    const Requests::Sends& sends) {
   if (!connection.attachment) return std::nullopt;
   const ChangesMeasured changes(commit.changes);
   if (!changes.are_sound || changes.count > kMaxChangesInCommit)
@@ -35,7 +35,7 @@ std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, cons
   const Table* const table = service_->store.FindTable(connection.application);
   const bool is_stale = commit.based_on && table != nullptr &&
                         table->WouldUndo(commit.changes, *commit.based_on, connection.attachment->share().seat);
-  if (is_repeat || (fits && !is_stale)) return connection.attachment->requests().Execute(commit, payloads);
+  if (is_repeat || (fits && !is_stale)) return connection.attachment->requests().Execute(commit, sends);
   Depose(connection, Ending::kAsked);
   Announce(connection);
   return std::nullopt;

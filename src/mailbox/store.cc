@@ -1,5 +1,6 @@
 #include "mailbox/store.h"
 
+#include "mailbox/store_part.h"
 #include "sctp/state/store.h"
 
 namespace hitless::mailbox {
@@ -11,6 +12,10 @@ bool IsSane(const Position& position) {
          position.offered <= position.last && position.last < kUnreachable &&
          position.aside <= position.committed.value && position.checkpoint.size() <= kMaxCheckpointSize &&
          position.seats.size() <= kMaxWorkers && position.former_seats.size() <= kMaxFormerSeats;
+}
+
+void EachMessage(const Stretch& stretch, auto&& visit) {
+  EachMark(stretch.marks & ~stretch.notices(), [&](size_t index) { visit(stretch[index]); });
 }
 
 }  // namespace
@@ -48,10 +53,63 @@ bool Store::Change(const Requested& fact) {
 
 bool Store::Change(const Committed& fact) {
   if (!Find(fact.application) || !Open(fact.application).Fits(fact)) return false;
-  while (consumed_.size() > fact.unreplicated_before) consumed_.pop_front();
+  const size_t shards = associations_->deferring_to();
+  if (deferred_.size() < shards) deferred_.resize(shards);
+  for (; consumed_.size() > fact.unreplicated_before; consumed_.pop_front()) {
+    if (shards > 0) deferred_[++commits_freed_ % shards].to_free.push_back(std::move(consumed_.front().deliveries));
+  }
   Mailbox& mailbox = Open(fact.application);
-  mailbox.Commit(fact, consumed_.emplace_back(Consumed{{}, &mailbox}));
+  Consumed& consumed = consumed_.emplace_back(Consumed{{}, &mailbox});
+  mailbox.Commit(fact, consumed);
+  Refund(consumed.deliveries);
+  if (shards == 0) {
+    mailbox.SettleCheckpoints();
+  } else {
+    if (consumed.checkpoints) with_unsettled_checkpoints_.push_back(&mailbox);
+    associations_->NoteDeferred();
+  }
   return true;
+}
+
+void Store::Refund(std::span<const Stretch> consumed) {
+  const size_t shards = associations_->deferring_to();
+  if (shards == 0) {  // In a loop of their own, the searches overlap.
+    for (const Stretch& stretch : consumed)
+      EachMessage(stretch, [&](const Delivery& each) { associations_->ExpectRefund(each.received()->association); });
+  }
+  for (const Stretch& stretch : consumed) {
+    if (const Maker maker = stretch.run->maker; shards > 0 && maker.shards == shards) {
+      deferred_[maker.shard].to_refund.push_back(stretch);
+      continue;
+    }
+    EachMessage(stretch, [&](const Delivery& each) {
+      associations_->RefundUnread(each.received()->association, each.charge());
+    });
+  }
+}
+
+std::unique_ptr<sctp::UserPart> Store::MakePart(size_t shard, size_t shards) {
+  return std::make_unique<StorePart>(*this, Maker{static_cast<uint16_t>(shard), static_cast<uint16_t>(shards)});
+}
+
+void Store::DoDeferred(size_t shard, std::vector<sctp::WindowRefund>& refunds) {
+  if (shard >= deferred_.size()) return;
+  auto& [to_refund, to_free] = deferred_[shard];
+  for (const Stretch& stretch : to_refund) PrefetchLine(stretch.run.get());
+  for (const Stretch& stretch : to_refund) EachMessage(stretch, [](const Delivery& each) { PrefetchLine(&each); });
+  if (shard == 0) {
+    for (Mailbox* mailbox : with_unsettled_checkpoints_) mailbox->SettleCheckpoints();
+    with_unsettled_checkpoints_.clear();
+  }
+  for (const Stretch& stretch : to_refund)
+    EachMessage(stretch, [&](const Delivery& each) {
+      refunds.push_back({each.received()->association, each.charge()});
+    });
+  to_refund.clear();
+  for (const std::vector<Stretch>& commit : to_free) {
+    for (const Stretch& stretch : commit) PrefetchForWriting(stretch.run.get());
+  }
+  to_free.clear();
 }
 
 void Store::StampCommits(uint64_t index) {
@@ -137,7 +195,7 @@ void Store::OnMessage(const std::string& application, AssociationId id, sctp::Me
 }
 
 void Store::OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) {
-  if (watcher_) watcher_(application, id, number);
+  if (watcher_) watcher_(application, {{Confirmation{id, number}}});
 }
 
 void Store::OnSendFailed(const std::string& application, AssociationId id, sctp::Send send, sctp::SendOutcome outcome) {

@@ -8,12 +8,21 @@
 
 namespace hitless::mailbox {
 
+// The peer has acknowledged the association's sends up to this one. Zero is for an association that has ended.
+struct Confirmation {
+  AssociationId association;
+  RequestNumber through;
+};
+
 // The durable state of every application. It changes only in Apply, and in the calls that sctp::Store makes as it
 // applies its own facts.
+//
+// While that store defers to shards, a commit only clears marks. All that needs a message's own memory, its
+// association's or its checkpoint's is left to the next fork. See journal/runs.md.
 class Store : public sctp::User {
  public:
   using Mailboxes = std::map<std::string, Mailbox, std::less<>>;
-  using ConfirmationWatcher = std::function<void(const std::string& application, AssociationId, RequestNumber)>;
+  using ConfirmationWatcher = std::function<void(const std::string& application, std::span<const Confirmation>)>;
   struct Consumed : Mailbox::Removed {
     Mailbox* mailbox;
     uint64_t index = UINT64_MAX;  // in the log, once its turn has ended
@@ -28,7 +37,7 @@ class Store : public sctp::User {
   // Restates a range of deliveries by moving them out of an earlier copy. Returns false if it does not fit.
   [[nodiscard]] bool MoveDeliveries(Store& from, const sctp::QueueName& queue, DeliveryNumber first,
                                     DeliveryNumber last);
-  // Confirmations change no mailbox; only the primary passes them on. Zero is for an association that has ended.
+  // Confirmations change no mailbox; only the primary passes them on.
   void Watch(ConfirmationWatcher watcher) { watcher_ = std::move(watcher); }
 
   const Mailboxes& mailboxes() const { return mailboxes_; }
@@ -56,6 +65,8 @@ class Store : public sctp::User {
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
   bool lacks_deliveries() const;
 
+  std::unique_ptr<sctp::UserPart> MakePart(size_t shard, size_t shards) override;
+  void DoDeferred(size_t shard, std::vector<sctp::WindowRefund>& refunds) override;
   void OnUp(const std::string& application, const sctp::AssociationInfo& info) override;
   void OnMessage(const std::string& application, AssociationId id, sctp::Message message, sctp::Extent tsns) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
@@ -72,7 +83,16 @@ class Store : public sctp::User {
   }
 
  private:
+  friend class StorePart;
+
+  // For one shard's next fork.
+  struct alignas(kCacheLine) Deferred {
+    std::vector<Stretch> to_refund;  // of the runs that it has made
+    std::vector<std::vector<Stretch>> to_free;
+  };
+
   Mailbox& Open(const std::string& application);
+  void Refund(std::span<const Stretch> consumed);
   bool Change(const Claimed& fact);
   bool Change(const Regrouped& fact);
   bool Change(const Seated& fact);
@@ -100,6 +120,9 @@ class Store : public sctp::User {
   Mailboxes mailboxes_;  // None is ever removed.
   Mailboxes::value_type* last_opened_ = nullptr;
   std::deque<Consumed> consumed_;
+  std::vector<Deferred> deferred_;
+  std::vector<Mailbox*> with_unsettled_checkpoints_;  // for the first shard
+  size_t commits_freed_ = 0;
   uint64_t last_stamp_ = 0;
   bool has_undone_commits_ = false;
   Releases releases_;

@@ -7,7 +7,11 @@ namespace hitless::node {
 
 bool BatchReader::Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier) {
   log_.BeginFollowing(index);
+  // A batch's commits come before its parts, and the last batch is the best guess whether there will be any.
+  sctp::Store& store = log_.replica().associations;
+  store.DeferTo(std::exchange(latest_count_, 0));
   const bool fits = FollowAll(facts, earlier) && log_.replica().IsConsistent();
+  store.DeferTo(0);
   log_.EndTurn();
   return fits;
 }
@@ -41,6 +45,7 @@ size_t BatchReader::TakeParts(ByteView& facts) {
 }
 
 bool BatchReader::FollowParts(size_t count, EarlierCopies earlier) {
+  log_.replica().associations.DeferTo(latest_count_ = count);
   log_.BeginFork(count, /*marks_parts=*/false);
   run_together_(count, [this](size_t number) { Apply(number); });
   log_.EndFork();
@@ -57,6 +62,7 @@ bool BatchReader::FollowParts(size_t count, EarlierCopies earlier) {
 void BatchReader::Apply(size_t number) {
   Part& part = parts_[number];
   sctp::Store& store = log_.replica().associations;
+  store.Fork(number, part.effects);
   const ByteView all = part.rest;
   const bool restates = log_.is_restating();
   for (size_t count = 0; !part.rest.empty(); ++count) {

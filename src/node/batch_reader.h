@@ -39,7 +39,8 @@ class BatchReader {
 
   Log& log_;
   RunTogether run_together_;
-  std::deque<Part> parts_;  // by number
+  std::deque<Part> parts_;   // by number
+  size_t latest_count_ = 0;  // of the parts in this batch
 };
 
 }  // namespace hitless::node

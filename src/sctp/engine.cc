@@ -65,8 +65,6 @@ void Engine::Expect(std::span<const Datagram> datagrams) const {
   parts_->association_table.ExpectPackets(tcbs);
 }
 
-void Engine::Expect(std::span<const AssociationId> ids) const { parts_->association_table.ExpectSends(ids); }
-
 Evidence Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
   parts_->common.now = now;
   parts_->dispatcher.OnPacket(datagram, arrival);
@@ -80,6 +78,8 @@ void Engine::OnProtocolUnreachable(Instant now, const Datagram& quoted) {
 }
 
 void Engine::Send(AssociationId id, sctp::Send send) { parts_->association_table.Send(id, std::move(send)); }
+
+void Engine::Send(std::unique_ptr<Sends> sends) { parts_->association_table.Send(std::move(sends)); }
 
 Answer Engine::Take(const std::string& application, const Order& order) {
   HITLESS_ASSERT(order.IsValid());

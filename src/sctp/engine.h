@@ -11,6 +11,7 @@
 #include "sctp/types/counters.h"
 #include "sctp/types/evidence.h"
 #include "sctp/types/packet_sink.h"
+#include "sctp/types/sends.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::sctp {
@@ -29,15 +30,15 @@ class Engine {
 
   // Hints of what is about to be asked of it, which make that faster.
   void Expect(std::span<const Datagram> datagrams) const;
-  void Expect(std::span<const AssociationId> ids) const;
 
   Evidence OnPacket(Instant now, const Datagram& datagram, Arrival arrival);
   // ICMP says that the packet of ours that it quotes, perhaps in part, met a host without SCTP.
   void OnProtocolUnreachable(Instant now, const Datagram& quoted);
 
-  // The caller has checked with Store::SendingOf that the association is open and has that stream, and that the
-  // message is of 1 byte to kMaxMessageSize.
+  // The caller has checked that the store Takes it, and that the message is of 1 byte to kMaxMessageSize. It goes
+  // ahead of any that have been dealt.
   void Send(AssociationId id, sctp::Send send);
+  void Send(std::unique_ptr<Sends> sends);
 
   // The order must be valid. For a connect, kDone says only that the handshake has begun.
   Answer Take(const std::string& application, const Order& order);
@@ -55,7 +56,7 @@ class Engine {
   // An association's output waits for `linger`, so that more of it shares a packet.
   Instant Flush(Instant now, Duration linger = {});
 
-  // While it deals, Deal, Send and the store's RefundUnread only leave their work with the shards, which do it side by
+  // While it deals, Deal, Sends and the store's refunds only leave their work with the shards, which do it side by
   // side in the next Flush or Settle. Until then the store does not show it. A turn must not end before one of those.
   // And it must stop dealing before the store is used without it.
   void SetDealing(bool deals);

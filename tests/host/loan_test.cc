@@ -89,7 +89,7 @@ TEST_F(LoanTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChangesHands)
   Bytes sent;
   std::vector<size_t> ends;
   while (sent.size() < 6 * kMiB) {
-    AppendRecord(sent, mailbox::frame::Send{{ends.size()}, {.payload = payload_of(ends.size())}});
+    AppendRecord(sent, mailbox::frame::Send{{2 * ends.size()}, {.payload = payload_of(ends.size())}});
     ends.push_back(sent.size());
   }
   std::vector<mailbox::ReadFrame> frames;
@@ -104,7 +104,7 @@ TEST_F(LoanTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChangesHands)
   }
   ASSERT_EQ(frames.size(), ends.size());
   for (size_t number = 0; number < frames.size(); ++number)
-    ASSERT_TRUE(frames[number].payloads.at(0) == Payload(payload_of(number)));
+    ASSERT_TRUE(std::ranges::equal(frames[number].sends->all.at(0).payload, payload_of(number)));
 }
 
 // It demands to be destroyed on the thread that made it.

@@ -98,11 +98,13 @@ TEST(Checkpoints, UndoTakesBackAdditionsRemovalsAndRepeats) {
   Checkpoints changed;
   before.Replace(first);
   changed.Replace(first);
-  const ByteBuffer replaced = changed.Replace(second);
+  const auto replaced = changed.Replace(second);
+  before.Settle();
+  changed.Settle();
   EXPECT_TRUE(std::ranges::equal(changed.Of({1}), large));
   EXPECT_FALSE(changed.contains({3}));
   EXPECT_FALSE(changed == before);
-  changed.Undo(replaced);
+  changed.Undo(*replaced);
   EXPECT_TRUE(changed == before);
 }
 

@@ -47,12 +47,12 @@ TEST(TcbTable, IdFindsTheShardOfItsTagThoughAnotherSharesItsSlot) {
 TEST(TcbTable, RecencySurvivesTheErasingOfOthers) {
   TcbTable table;
   for (uint64_t id = 1; id <= 5; ++id) Put(table, id);
-  for (const uint64_t id : {4, 2, 5}) table.Touch({id});
+  for (const uint64_t id : {4, 2, 5}) table.Touch(*table.Find({id}));
   table.Erase({2});
   EXPECT_EQ(table.MostRecentlyTouched(9), (Ids{{5}, {4}, {1}, {3}}));
-  table.Touch({4});
+  table.Touch(*table.Find({4}));
   table.Erase({5});
-  table.Touch({3});
+  table.Touch(*table.Find({3}));
   EXPECT_EQ(table.MostRecentlyTouched(2), (Ids{{3}, {4}}));
 }
 

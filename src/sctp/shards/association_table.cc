@@ -79,10 +79,19 @@ void AssociationTable::Resume(const Tcb& tcb, Association::Wakening wakening) {
 }
 
 void AssociationTable::Send(AssociationId id, sctp::Send send) {
-  if (deals_) return DealTo(id).Deal(id, std::move(send));
   const Tcb* const tcb = common_.store.table().Find(id);
   HITLESS_ASSERT(tcb != nullptr);
   ShardFor(id).Send(*tcb, std::move(send));
+}
+
+void AssociationTable::Send(std::unique_ptr<Sends> sends) {
+  if (deals_) return Deal(std::move(sends));
+  const std::span<const AssociationId> ids = sends->ids;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (index % kLookAhead == 0) ExpectSends(ids.subspan(index, std::min(kLookAhead, ids.size() - index)));
+    const bool takes = store_.Takes(ids[index], sends->application, sends->all[index].stream);
+    takes ? Send(ids[index], sends->Make(index)) : sends->Return(index);
+  }
 }
 
 void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
@@ -95,12 +104,6 @@ void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
 }
 
 void AssociationTable::ExpectSends(std::span<const AssociationId> ids) const {
-  const TcbTable& table = common_.store.table();
-  for (const AssociationId id : ids) table.ExpectId(id);
-  for (const AssociationId id : ids) {
-    if (const Tcb* const tcb = table.Find(id)) tcb->PrefetchForTaking();
-  }
-  if (deals_) return;
   for (size_t index = 0; index < shards_.size(); ++index) {
     absl::InlinedVector<AssociationId, kLookAhead> own;
     std::ranges::copy_if(ids, std::back_inserter(own), [&](auto id) { return IndexFor(id) == index; });

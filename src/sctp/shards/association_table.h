@@ -27,6 +27,7 @@ class AssociationTable final : private Shard::Owner {
   void OnPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnPacket(tcb, incoming); }
   void OnRestOfPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnRestOfPacket(tcb, incoming); }
   void Send(AssociationId id, sctp::Send send);
+  void Send(std::unique_ptr<Sends> sends);
   void OnWindowOpened(AssociationId id) { ShardFor(id).OnWindowOpened(id); }
   void OnCookieAcknowledged(const Tcb& tcb) { ShardFor(tcb.id).OnCookieAcknowledged(tcb); }
   const Association* Find(AssociationId id) const { return ShardFor(id).Find(id); }
@@ -35,9 +36,8 @@ class AssociationTable final : private Shard::Owner {
   // A handshake has broken an invariant as it read this packet. The association that the packet is for ends, if any.
   void OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault);
 
-  // These look ahead over up to kLookAhead associations that are about to be needed, if they exist.
+  // It looks ahead over up to kLookAhead associations that are about to be needed, if they exist.
   void ExpectPackets(const LookAhead<const Tcb>& tcbs) const;
-  void ExpectSends(std::span<const AssociationId> ids) const;
 
   // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
   Instant Flush(Duration linger);
@@ -50,16 +50,16 @@ class AssociationTable final : private Shard::Owner {
   DealtPackets& dealt_packets() { return packets_; }
   // Whether a send may be waiting for it.
   bool MayHaveDealt(AssociationId id) const { return dealt_.ids[id.value % dealt_.ids.size()]; }
-  bool has_dealt_sends() const { return dealt_.count > 0; }
+  bool has_dealt_sends() const { return !dealt_.sends.empty(); }
   bool has_dealt_packets() const { return packets_.count > 0 && !packets_.is_taken; }
-  bool has_dealt() const { return has_dealt_sends() || has_dealt_packets(); }
+  bool has_dealt() const { return has_dealt_sends() || has_dealt_packets() || store_.has_deferred(); }
   // Has the shards take all that has been dealt. Any association may end.
   void Settle();
 
  private:
   struct Dealt {
-    size_t count = 0;        // of sends and refunds
-    std::bitset<32768> ids;  // by their low bits
+    std::vector<std::unique_ptr<Sends>> sends;
+    std::bitset<32768> ids;  // of those, by their low bits
   };
 
   size_t IndexFor(AssociationId id) const { return store_.table().ShardOf(id, shards_.size()); }
@@ -69,7 +69,8 @@ class AssociationTable final : private Shard::Owner {
   void Report(const Tcb& tcb, const Ending& ending) const;
   // Returns when to be called again.
   Instant LendMemory();
-  Shard& DealTo(AssociationId id);
+  void ExpectSends(std::span<const AssociationId> ids) const;
+  void Deal(std::unique_ptr<Sends> sends);
   void RunForked(std::optional<Duration> linger);
 
   Common& common_;

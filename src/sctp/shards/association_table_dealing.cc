@@ -14,11 +14,7 @@ void AssociationTable::SetDealing(bool deals) {
   if (deals == deals_ || shards_.size() == 1) return;
   Settle();
   deals_ = deals;
-  if (!deals) return store_.DeferRefunds(nullptr);
-  store_.DeferRefunds([this](AssociationId id, size_t bytes) {
-    ++dealt_.count;
-    ShardFor(id).DealRefund(id, bytes);
-  });
+  store_.DeferTo(deals ? shards_.size() : 0);
 }
 
 void AssociationTable::Deal(std::unique_ptr<SortedPackets> packets) {
@@ -38,10 +34,13 @@ void AssociationTable::Deal(const Datagram& datagram, Arrival arrival) {
   packets_.bytes += datagram.packet.size();
 }
 
-Shard& AssociationTable::DealTo(AssociationId id) {
-  ++dealt_.count;
-  dealt_.ids[id.value % dealt_.ids.size()] = true;
-  return ShardFor(id);
+void AssociationTable::Deal(std::unique_ptr<Sends> sends) {
+  for (size_t index = 0; index < sends->ids.size(); ++index) {
+    const AssociationId id = sends->ids[index];
+    dealt_.ids[id.value % dealt_.ids.size()] = true;
+    ShardFor(id).Deal(*sends, index);
+  }
+  dealt_.sends.push_back(std::move(sends));
 }
 
 // The packets' work is charged to their own peers, and must not count against whoever has caused this call.
@@ -60,7 +59,8 @@ void AssociationTable::RunForked(std::optional<Duration> linger) {
     shard->Fork();
   }
   host_->Run(work >= kWorthThreads, [&](size_t index) { shards_[index]->Work(packets_, linger); });
-  if (dealt_.count > 0) dealt_ = {};
+  const std::vector<std::unique_ptr<Sends>> sends = std::exchange(dealt_.sends, {});  // Some may be referred.
+  if (!sends.empty()) dealt_.ids.reset();
   if (has_dealt_packets()) {
     for (const auto& shard : shards_) shard->ReportOn(packets_);
     packets_.is_taken = true;

@@ -119,7 +119,6 @@ void Shard::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
   for (const Tcb* tcb : tcbs) {
     entries_.Prefetch(tcb->id);
     table.ExpectId(tcb->id);
-    if (!context_.is_forked()) table.ExpectTouch(*tcb);
     tcb->outbound.PrefetchEnds();
     PrefetchLine(tcb->account.account.get());
   }
@@ -143,7 +142,6 @@ void Shard::ExpectSends(std::span<const AssociationId> ids) const {
     PrefetchLine(entries_.Find(id));
   }
   for (const Tcb* tcb : tcbs) {
-    if (!context_.is_forked()) table.ExpectTouch(*tcb);
     tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
   }
 }

@@ -4,6 +4,7 @@
 #include "sctp/association/association.h"
 #include "sctp/shards/dealt_packets.h"
 #include "sctp/shards/shard_output.h"
+#include "sctp/types/sends.h"
 
 namespace hitless::sctp {
 
@@ -47,8 +48,7 @@ class alignas(kCacheLine) Shard {
   Duration output_wait() const { return output_wait_; }
 
   // shard_forked.cc
-  void Deal(AssociationId id, sctp::Send send);
-  void DealRefund(AssociationId id, size_t bytes) { PushForOtherThread(dealt_refunds_, {id, bytes}); }
+  void Deal(const Sends& sends, size_t index) { PushForOtherThread(dealt_sends_, {&sends, index}); }
   void DealResumption(AssociationId id, Association::Wakening wakening) { resumptions_.emplace_back(id, wakening); }
   // In sends and associations to flush; it counts only so far.
   size_t CountWork(std::optional<Duration> linger, size_t most) const;
@@ -77,6 +77,11 @@ class alignas(kCacheLine) Shard {
   struct Waiting {
     AssociationId id;
     Instant since;
+  };
+  struct DealtSend {
+    const Sends* sends;
+    size_t index;
+    const Outgoing& outgoing() const { return sends->all[index]; }
   };
   struct DelayedSack {
     AssociationId id;
@@ -119,8 +124,9 @@ class alignas(kCacheLine) Shard {
   void Schedule(Entry& entry, bool lingering);
 
   bool NeedsLoop(const Tcb& tcb) const;
-  void TakeDealtRefunds();
+  void OpenWindows(std::span<const WindowRefund> refunds);
   void TakeDealtSends();
+  void Take(const DealtSend& send);
   void TakeResumptions();
 
   // shard_packets.cc
@@ -155,9 +161,9 @@ class alignas(kCacheLine) Shard {
   Reading reading_;
   std::vector<std::pair<AssociationId, Association::Wakening>> resumptions_;
 
-  alignas(kCacheLine) std::vector<std::pair<AssociationId, size_t>> dealt_refunds_;
-  std::vector<AssociationId> dealt_ids_;  // one for each of the sends
-  std::vector<sctp::Send> dealt_sends_;
+  std::vector<DealtSend> returned_sends_;
+
+  alignas(kCacheLine) std::vector<DealtSend> dealt_sends_;
 };
 
 }  // namespace hitless::sctp

@@ -4,11 +4,6 @@
 
 namespace hitless::sctp {
 
-void Shard::Deal(AssociationId id, sctp::Send send) {
-  PushForOtherThread(dealt_ids_, id);
-  PushForOtherThread(dealt_sends_, std::move(send));
-}
-
 size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
   const bool has_many_due = linger && queue_.size() > most && queue_[most].since + *linger <= context_.now;
   return has_many_due ? most : dealt_sends_.size() + resumptions_.size();
@@ -16,10 +11,8 @@ size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
 
 // The sends go first. They have been accepted, and a packet may end their association.
 void Shard::Work(const DealtPackets& packets, std::optional<Duration> linger) {
-  PrefetchAll(dealt_refunds_);
-  PrefetchAll(dealt_ids_);
   PrefetchAll(dealt_sends_);
-  TakeDealtRefunds();
+  OpenWindows(output_.DoDeferred());
   TakeDealtSends();
   if (!packets.is_taken) TakePackets(packets);
   TakeResumptions();
@@ -33,9 +26,8 @@ void Shard::Join() {
 }
 
 void Shard::DoReferred() {
+  for (const auto& [sends, index] : std::exchange(returned_sends_, {})) sends->Return(index);
   context_.referrals.Run([this](AssociationId id) { return context_.store.table().Find(id) != nullptr; });
-  dealt_refunds_.clear();
-  dealt_ids_.clear();
   dealt_sends_.clear();
 }
 
@@ -45,37 +37,45 @@ bool Shard::NeedsLoop(const Tcb& tcb) const {
   return is_tied || context_.referrals.Has(tcb.id) || output_.IsAwaitedBySnapshot(tcb);
 }
 
-void Shard::TakeDealtRefunds() {
-  const TcbTable& table = context_.store.table();
-  for (const auto& [id, bytes] : dealt_refunds_) table.ExpectId(id);
-  for (const auto& [id, bytes] : dealt_refunds_) {
-    if (const Tcb* const tcb = table.Find(id)) PrefetchLine(&tcb->unread);
-  }
-  for (const auto& [id, bytes] : dealt_refunds_) output_.Refund(id, bytes);
+void Shard::OpenWindows(std::span<const WindowRefund> refunds) {
   if (context_.narrow_windows == 0) return;
-  for (const auto& [id, bytes] : dealt_refunds_) entries_.Prefetch(id);
-  for (const auto& [id, bytes] : dealt_refunds_) {
+  for (const auto& [id, bytes] : refunds) entries_.Prefetch(id);
+  for (const auto& [id, bytes] : refunds) {
     const Entry* const entry = entries_.Find(id);
     if (!entry) continue;
     entry->association.PrefetchWindow();
-    table.Find(id)->PrefetchForWindow();
+    context_.store.table().Find(id)->PrefetchForWindow();
   }
-  for (const auto& [id, bytes] : dealt_refunds_) OnWindowOpened(id);
+  for (const auto& [id, bytes] : refunds) OnWindowOpened(id);
 }
 
 void Shard::TakeDealtSends() {
-  const std::span<const AssociationId> ids = dealt_ids_;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (index % kLookAhead == 0) {
-      const size_t count = std::min(kLookAhead, ids.size() - index);
-      for (const sctp::Send& send : std::span(dealt_sends_).subspan(index, count)) send.message.payload.PrefetchBytes();
-      ExpectSends(ids.subspan(index, count));
+  for (const DealtSend& send : dealt_sends_) PrefetchMembers(&send.outgoing(), &send.outgoing() + 1);
+  for (std::span<const DealtSend> rest = dealt_sends_; !rest.empty();) {
+    const auto some = rest.first(std::min(kLookAhead, rest.size()));
+    rest = rest.subspan(some.size());
+    absl::InlinedVector<AssociationId, kLookAhead> ids;
+    for (const DealtSend& send : some) {
+      const ByteView start = send.outgoing().payload.first(std::min(send.outgoing().payload.size(), kKiB));
+      PrefetchMembers(start.data(), start.data() + start.size());
+      if (const AssociationId id = send.outgoing().association; context_.store.table().ShardOf(id, shards_) == index_)
+        ids.push_back(id);
     }
-    const Tcb* const tcb = context_.store.table().Find(ids[index]);
-    HITLESS_ASSERT(tcb != nullptr);
-    const auto send = [this, tcb, index] { Send(*tcb, std::move(dealt_sends_[index])); };
-    NeedsLoop(*tcb) ? context_.referrals.Add(tcb->id, send) : send();
+    ExpectSends(ids);
+    for (const DealtSend& send : some) Take(send);
   }
+}
+
+// One that is another shard's was not up when it was dealt.
+void Shard::Take(const DealtSend& send) {
+  const Store& store = context_.store;
+  const AssociationId id = send.outgoing().association;
+  const bool is_ours = store.table().ShardOf(id, shards_) == index_;
+  if (!is_ours || !store.Takes(id, send.sends->application, send.outgoing().stream))
+    return returned_sends_.push_back(send);
+  const Tcb& tcb = *store.table().Find(id);
+  const auto queue = [this, &tcb, send] { Send(tcb, send.sends->Make(send.index)); };
+  NeedsLoop(tcb) ? context_.referrals.Add(id, queue) : queue();
 }
 
 void Shard::TakeResumptions() {

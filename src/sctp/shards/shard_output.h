@@ -28,7 +28,7 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   // The first two are for the loop.
   StorePart& Fork();
   void Join();
-  void Refund(AssociationId id, size_t bytes) { outlets_.store.Refund(id, bytes, &part_); }
+  std::span<const WindowRefund> DoDeferred() { return outlets_.store.Fork(shard_, part_); }  // before any fact
   // As in ShardHost, which first does what it can.
   bool IsAwaitedBySnapshot(const Tcb& tcb) const { return !outlets_.host->PrepareFollowers(shard_, tcb); }
 

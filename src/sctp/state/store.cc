@@ -53,7 +53,7 @@ bool Store::On(const Opened& fact) {
   if (earlier ? earlier->is_up() : id < next_id_) return false;
   const Tcb* const tcb = Put(fact.image);
   if (!tcb) return false;
-  table_.Touch(id);
+  table_.Touch(*table_.Find(id));
   tcb->account->counters.associations_opened += tcb->is_up();
   if (!tcb->is_up()) return true;
   for (const PeerAddress& address : tcb->addresses.list) {
@@ -101,6 +101,7 @@ bool Store::On(const Closed& fact) {
   totals_.outbound_bytes -= tcb->outbound.bytes();
   totals_.applications[totals_.PlaceOf(tcb->application)].outbound_bytes -= tcb->outbound.bytes();
   totals_.queues_lacking -= tcb->outbound.lacks_sends();
+  totals_.long_send_queues -= tcb->has_long_send_queue;
   earlier_asconfs_.erase(fact.id);
   table_.Erase(fact.id);
   return true;
@@ -115,7 +116,7 @@ bool Store::On(const AddressesChanged& fact, StorePart* part) {
   for (const PeerAddress& address : fact.addresses.list) {
     const auto before = tcb->addresses.IndexOf(address.ip);
     if (!tcb->is_up() || !before || tcb->addresses.list[*before].unreachable == address.unreachable) continue;
-    Tell(*tcb, StorePart::PathChanged{address.ip, !address.unreachable}, part);
+    SinkOf(part).OnPathChanged(tcb->application, tcb->id, address.ip, !address.unreachable);
   }
   if (keeps_endpoints) {
     tcb->addresses = fact.addresses;

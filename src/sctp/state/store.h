@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_set.h>
 
-#include <functional>
-
 #include "sctp/state/facts.h"
 #include "sctp/state/orphans.h"
 #include "sctp/state/store_part.h"
@@ -29,6 +27,8 @@ class Store {
     if constexpr (requires { this->On(fact, &part); }) return On(fact, &part);
     return false;
   }
+  // Each task of a fork begins with this. It does the shard's deferred work, and returns the refunds that it has made.
+  std::span<const WindowRefund> Fork(size_t shard, StorePart& part);
   // Completes those facts, before any other is applied.
   void Join(StorePart& part);
 
@@ -41,11 +41,15 @@ class Store {
   // The store charges each message that it delivers as unread. The user charges whatever else it holds, and refunds
   // both, in Charge() units. The association may have closed.
   void ChargeUnread(AssociationId id, size_t bytes);
-  void RefundUnread(AssociationId id, size_t bytes) { defer_refund_ ? defer_refund_(id, bytes) : Refund(id, bytes); }
+  void RefundUnread(AssociationId id, size_t bytes);
   void ExpectRefund(AssociationId id) const;
-  // While it is set, `defer` gets each refund, and must see to it that Refund follows in the same turn.
-  void DeferRefunds(std::function<void(AssociationId, size_t)> defer) { defer_refund_ = std::move(defer); }
-  void Refund(AssociationId id, size_t bytes, StorePart* part = nullptr);
+  // From now on, forks have so many shards, and refunds wait for the next, as may the user's own work. One must come in
+  // each turn that `has_deferred`. Zero ends that. Any change first finishes what has been deferred.
+  void DeferTo(size_t shards);
+  size_t deferring_to() const { return deferred_refunds_.size(); }
+  void NoteDeferred() { has_deferred_ = true; }  // by the user
+  bool has_deferred() const { return has_deferred_; }
+  void Refund(AssociationId id, size_t bytes, StorePart* part = nullptr);  // at once
   // Zeroes every count of unread bytes, so that the user can charge all that it holds again.
   void ClearUnread();
   // For a copy that is being taken apart, in which only the total still matters.
@@ -61,14 +65,14 @@ class Store {
     RequestNumber last_confirmed;
   };
 
-  // Whether an association takes such a send. It reads less than SendingOf, and nothing that each message changes.
-  enum class Taking : uint8_t { kNo, kYes, kMayBeFull };
-  Taking TakingOf(AssociationId id, std::string_view application, uint16_t stream) const {
+  // Whether an association takes such a send.
+  bool Takes(AssociationId id, std::string_view application, uint16_t stream) const {
     const Tcb* const tcb = table_.Find(id);
-    if (!tcb || tcb->state != State::kEstablished || tcb->application != application || stream >= tcb->outbound_streams)
-      return Taking::kNo;
-    return tcb->has_long_send_queue ? Taking::kMayBeFull : Taking::kYes;
+    return tcb && tcb->state == State::kEstablished && tcb->application == application &&
+           stream < tcb->outbound_streams;
   }
+  // Otherwise none holds twice its buffer.
+  bool has_long_send_queues() const { return totals_.long_send_queues > 0; }
 
   // These three know only associations that the user has been told are up.
   std::optional<Sending> SendingOf(AssociationId id) const;
@@ -144,16 +148,10 @@ class Store {
   void OnHeldChanged(const Tcb& tcb, size_t before, StorePart* part = nullptr);
   void Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part);
   bool ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part = nullptr);
-  void Tell(const Tcb& tcb, auto event, StorePart* part) {
-    if (!part) return Tell(tcb.application, tcb.id, std::move(event));
-    PushForOtherThread(part->events_, {part->totals_.PlaceOf(tcb.application), tcb.id, std::move(event)});
-  }
-  void Tell(const std::string& application, AssociationId id, StorePart::Received&& event);
-  void Tell(const std::string& application, AssociationId id, StorePart::Confirmed event);
-  void Tell(const std::string& application, AssociationId id, StorePart::PathChanged event);
+  MessageSink& SinkOf(StorePart* part) { return part ? static_cast<MessageSink&>(*part->user_) : user_; }
 
   User& user_;
-  std::function<void(AssociationId, size_t)> defer_refund_;
+  std::vector<std::vector<WindowRefund>> deferred_refunds_;  // by shard
   Secret secret_{};
   AssociationId next_id_;
   AssociationId first_since_wal_;
@@ -166,6 +164,7 @@ class Store {
   StandingOrders orders_;
   absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
+  bool has_deferred_ = false;
   alignas(kCacheLine) Totals totals_;
 };
 

@@ -27,54 +27,60 @@ void AddUnread(Tcb& tcb, PeerUsage& peer, size_t bytes) {
 
 }  // namespace
 
-void Store::Join(StorePart& part) {
-  PrefetchAll(part.peers_);
-  PrefetchAll(part.touched_);
-  for (const StorePart::Event& event : part.events_) PrefetchForWriting(&event);
-  for (const auto& [account, usage] : part.peers_) PrefetchForWriting(account);
-  for (const StorePart::Event& event : part.events_) {
-    if (const auto* const received = std::get_if<StorePart::Received>(&event.what))
-      received->message.payload.Prefetch();
+void Store::DeferTo(size_t shards) {
+  if (shards == deferring_to()) return;
+  for (size_t shard = 0; shard < deferring_to() && has_deferred_; ++shard) {
+    std::vector<WindowRefund>& refunds = deferred_refunds_[shard];
+    user_.DoDeferred(shard, refunds);
+    for (const auto& [id, bytes] : refunds) Refund(id, bytes);
+    refunds.clear();
   }
+  has_deferred_ = false;
+  deferred_refunds_.resize(shards);
+}
+
+std::span<const WindowRefund> Store::Fork(size_t shard, StorePart& part) {
+  HITLESS_ASSERT(shard < deferring_to());
+  if (part.shards_ != deferring_to()) part.user_ = user_.MakePart(shard, part.shards_ = deferring_to());
+  if (!has_deferred_) return {};
+  std::vector<WindowRefund>& refunds = part.refunds_;
+  refunds.clear();
+  if (!deferred_refunds_[shard].empty()) refunds.swap(deferred_refunds_[shard]);
+  user_.DoDeferred(shard, refunds);
+  for (const auto& [id, bytes] : refunds) table_.ExpectId(id);
+  for (const auto& [id, bytes] : refunds) {
+    if (const Tcb* const tcb = table_.Find(id)) tcb->PrefetchForRefund();
+  }
+  for (const auto& [id, bytes] : refunds) Refund(id, bytes, &part);
+  return refunds;
+}
+
+void Store::Join(StorePart& part) {
+  has_deferred_ = false;
+  PrefetchAll(part.peers_);
+  for (const auto& [account, usage] : part.peers_) PrefetchForWriting(account);
 
   for (const auto& [account, usage] : part.peers_) *account += usage;
   part.peers_.clear();
-  for (const size_t place : part.touched_) table_.TouchAt(place);
-  part.touched_.clear();
+  table_.AddTouches(std::exchange(part.touches_, 0));
 
   Totals& added = part.totals_;
   totals_.unread_bytes += std::exchange(added.unread_bytes, 0);
   totals_.held_bytes += std::exchange(added.held_bytes, 0);
   totals_.queues_lacking += std::exchange(added.queues_lacking, 0);
   totals_.outbound_bytes += std::exchange(added.outbound_bytes, 0);
+  totals_.long_send_queues += std::exchange(added.long_send_queues, 0);
   for (auto& [name, outbound_bytes] : added.applications)
     totals_.applications[totals_.PlaceOf(name)].outbound_bytes += std::exchange(outbound_bytes, 0);
 
   for (const auto& [id, bytes] : std::exchange(part.refunds_of_closed_, {})) Refund(id, bytes);
-
-  for (StorePart::Event& event : part.events_) {
-    const std::string& application = added.applications[event.application].name;
-    std::visit([&](auto& what) { Tell(application, event.id, std::move(what)); }, event.what);
-  }
-  part.events_.clear();
-}
-
-void Store::Tell(const std::string& application, AssociationId id, StorePart::Received&& event) {
-  user_.OnMessage(application, id, std::move(event.message), event.tsns);
-}
-
-void Store::Tell(const std::string& application, AssociationId id, StorePart::Confirmed event) {
-  user_.OnConfirmed(application, id, event.through);
-}
-
-void Store::Tell(const std::string& application, AssociationId id, StorePart::PathChanged event) {
-  user_.OnPathChanged(application, id, event.peer, event.up);
+  if (part.user_) part.user_->Join();
 }
 
 Tcb* Store::TouchIfUp(AssociationId id, StorePart* part) {
   Tcb* const tcb = table_.Find(id);
   if (!tcb || !tcb->is_up()) return nullptr;
-  part ? PushForOtherThread(part->touched_, TcbTable::PlaceOf(*tcb)) : table_.TouchAt(TcbTable::PlaceOf(*tcb));
+  part ? table_.Touch(*tcb, part->touches_) : table_.Touch(*tcb);
   return tcb;
 }
 
@@ -90,7 +96,7 @@ void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
   // A forked shard may make its next SACK before the user hears of the message, and must not offer that room.
   TotalsIn(part).unread_bytes += Charge(message.payload.size());
   AddUnread(tcb, peer, Charge(message.payload.size()));
-  Tell(tcb, StorePart::Received{std::move(message), tsns}, part);
+  SinkOf(part).OnMessage(tcb.application, tcb.id, std::move(message), tsns);
 }
 
 void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk, StorePart* part) {
@@ -153,8 +159,11 @@ bool Store::ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part) {
     Totals& totals = TotalsIn(part);
     totals.outbound_bytes += added;
     totals.applications[totals.PlaceOf(tcb->application)].outbound_bytes += added;
-    const bool is_long = tcb->outbound.bytes() >> tcb->half_buffer_bits != 0;
-    if (tcb->has_long_send_queue != is_long) tcb->has_long_send_queue = is_long;
+    const bool is_long = tcb->outbound.bytes() >> tcb->buffer_bits != 0;
+    if (tcb->has_long_send_queue != is_long) {
+      tcb->has_long_send_queue = is_long;
+      is_long ? ++totals.long_send_queues : --totals.long_send_queues;
+    }
   }
   return fits;
 }
@@ -186,7 +195,7 @@ bool Store::On(const SendsAcknowledged& fact, StorePart* part) {
           tcb, [&](SendQueue& queue) { return queue.Acknowledge(fact.cumulative, fact.last_confirmed); }, part)) {
     return false;
   }
-  if (confirms) Tell(*tcb, StorePart::Confirmed{fact.last_confirmed}, part);
+  if (confirms) SinkOf(part).OnConfirmed(tcb->application, tcb->id, fact.last_confirmed);
   return true;
 }
 
@@ -230,8 +239,14 @@ void Store::ClearUnread() {
   accounts_.ClearUnread();
 }
 
+void Store::RefundUnread(AssociationId id, size_t bytes) {
+  if (deferring_to() == 0) return Refund(id, bytes);
+  deferred_refunds_[table_.ShardOf(id, deferring_to())].push_back({id, bytes});
+  has_deferred_ = true;
+}
+
 void Store::ExpectRefund(AssociationId id) const {
-  if (const Tcb* const tcb = defer_refund_ ? nullptr : table_.Find(id)) PrefetchLine(&tcb->unread);
+  if (const Tcb* const tcb = deferring_to() > 0 ? nullptr : table_.Find(id)) tcb->PrefetchForRefund();
 }
 
 void Store::Refund(AssociationId id, size_t bytes, StorePart* part) {

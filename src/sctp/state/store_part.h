@@ -1,7 +1,5 @@
 #pragma once
 
-#include <variant>
-
 #include "sctp/state/tcb.h"
 
 namespace hitless::sctp {
@@ -26,6 +24,7 @@ class Totals {
   size_t held_bytes = 0;
   size_t outbound_bytes = 0;
   size_t queues_lacking = 0;  // how many send queues are still to be restated
+  size_t long_send_queues = 0;
   std::vector<Application> applications;
 
  private:
@@ -48,30 +47,14 @@ class StorePart {
  private:
   friend class Store;
 
-  struct Received {
-    Message message;
-    Extent tsns;
-  };
-  struct Confirmed {
-    RequestNumber through;
-  };
-  struct PathChanged {
-    IpAddress peer;
-    bool up = false;
-  };
-  // For the store's User.
-  struct Event {
-    size_t application = 0;  // its place in `totals_`
-    AssociationId id;
-    std::variant<Received, Confirmed, PathChanged> what;
-  };
-
+  std::unique_ptr<UserPart> user_;
+  size_t shards_ = 0;  // that it was made for
+  std::vector<WindowRefund> refunds_;
   Totals totals_;
   std::vector<std::pair<PeerAccount*, PeerUsage>> peers_;       // A peer may be here more than once.
   std::vector<uint32_t> places_ = std::vector<uint32_t>(4096);  // where there it may be, by its hash
-  std::vector<size_t> touched_;                                 // places in the TcbTable
-  std::vector<Event> events_;
-  std::vector<std::pair<AssociationId, size_t>> refunds_of_closed_;
+  uint64_t touches_ = 0;
+  std::vector<WindowRefund> refunds_of_closed_;
 };
 
 }  // namespace hitless::sctp

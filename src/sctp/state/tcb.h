@@ -38,10 +38,11 @@ struct Image {
   }
 };
 
-// Where a TCB stands among its table's touches. That need not be the same in every copy of the state.
-struct TablePlace {
-  uint32_t value = 0;
-  friend bool operator==(TablePlace, TablePlace) { return true; }
+// A number that need not be the same in every copy of the state.
+template <typename T>
+struct PerCopy {
+  T value = 0;
+  friend bool operator==(PerCopy, PerCopy) { return true; }
 };
 
 // The transmission control block (RFC 9260, 14.2), less all that a successor can measure again: timers, round-trip
@@ -62,8 +63,11 @@ struct Tcb : Control {
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
-  // These ask the cache for what it takes to accept a send, size a window, apply a fact and take a packet.
-  void PrefetchForTaking() const { PrefetchMembers(&state, &held); }
+  // These ask the cache for what it takes to refund a message, size a window, apply a fact and take a packet.
+  void PrefetchForRefund() const {
+    PrefetchLine(&account);
+    PrefetchLine(&unread);
+  }
   void PrefetchForWindow() const {
     PrefetchLine(&peer.limits.receive_memory);
     PrefetchLine(&group.receive_window);
@@ -72,16 +76,16 @@ struct Tcb : Control {
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
 
-  // The loop reads the first few for every message, and a shard writes the last four. So `held` keeps them apart.
   AccountTie account;
-  TablePlace place;
+  PerCopy<uint32_t> place;  // in its table
   uint16_t outbound_streams;
-  uint8_t half_buffer_bits = std::bit_width(group.send_buffer / 2);
+  uint8_t buffer_bits = std::bit_width(group.send_buffer);
   bool has_long_send_queue = false;  // Its size needs more bits than that.
   ReassemblyQueue held;
   InboundPosition inbound;
   SendQueue outbound;
   Unread unread;
+  PerCopy<uint64_t> touched_at;  // see TcbTable::Touch
 };
 
 // Neither side has had a message acknowledged, so the peer may not even have finished its handshake.

@@ -31,10 +31,7 @@ void TcbTable::Expect(std::span<const AssociationId> ids) const {
   for (const AssociationId id : ids) {
     if (const Tcb* const tcb = Find(id); tcbs.Add(tcb)) tcb->PrefetchForFact();
   }
-  for (const Tcb* tcb : tcbs) {
-    ExpectTouch(*tcb);
-    tcb->outbound.PrefetchEnds();
-  }
+  for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchEnds();
   for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchOldestPayloads();
 }
 
@@ -54,8 +51,8 @@ Tcb& TcbTable::Put(const Image& image) {
     tcb->place = std::exchange(*tcb, Tcb(image)).place;
   } else {
     tcb = &by_id_.Add(image.control.id, std::make_unique<Tcb>(image));
-    tcb->place.value = touches_.size();
-    touches_.push_back({0, tcb->id});
+    tcb->place.value = places_.size();
+    places_.push_back(tcb);
     ids_.insert(tcb->id);
   }
   Index(*tcb);
@@ -71,9 +68,9 @@ void TcbTable::SetAddresses(Tcb& tcb, const PeerAddresses& addresses) {
 
 void TcbTable::Erase(AssociationId id) {
   const Tcb& tcb = *by_id_.Find(id);
-  touches_[PlaceOf(tcb)] = touches_.back();
-  by_id_.Find(touches_.back().id)->place = tcb.place;
-  touches_.pop_back();
+  places_.back()->place = tcb.place;
+  places_[tcb.place.value] = places_.back();
+  places_.pop_back();
   Unindex(tcb);
   ids_.erase(id);
   directory_.Erase(id);
@@ -81,17 +78,21 @@ void TcbTable::Erase(AssociationId id) {
 }
 
 std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
-  std::vector<LastTouch> latest(std::min(limit, touches_.size()));
-  std::partial_sort_copy(touches_.begin(), touches_.end(), latest.begin(), latest.end(),
-                         [](auto a, auto b) { return std::tie(b.count, a.id) < std::tie(a.count, b.id); });
+  std::vector<std::pair<uint64_t, const Tcb*>> all;
+  all.reserve(places_.size());
+  for (const Tcb* tcb : places_) all.emplace_back(tcb->touched_at.value, tcb);
+  const auto end = all.begin() + static_cast<ptrdiff_t>(std::min(limit, all.size()));
+  std::partial_sort(all.begin(), end, all.end(), [](auto a, auto b) {
+    return a.first != b.first ? a.first > b.first : a.second->id < b.second->id;
+  });
   std::vector<AssociationId> ids;
-  ids.reserve(latest.size());
-  for (const LastTouch& touch : latest) ids.push_back(touch.id);
+  ids.reserve(end - all.begin());
+  for (auto latest = all.begin(); latest != end; ++latest) ids.push_back(latest->second->id);
   return ids;
 }
 
 size_t TcbTable::CountTouchedAfter(uint64_t touch_count) const {
-  return static_cast<size_t>(std::ranges::count_if(touches_, [&](auto touch) { return touch.count > touch_count; }));
+  return std::ranges::count_if(places_, [&](const Tcb* tcb) { return tcb->touched_at.value > touch_count; });
 }
 
 void TcbTable::Index(const Tcb& tcb) {

@@ -53,11 +53,10 @@ class TcbTable {
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
   // Each place below size() has one, in no order.
-  const Tcb& At(size_t place) const { return *Find(touches_[place].id); }
-  // These ask the cache for what FindByKey, Find and Touch will read. The TCB must be in this table.
+  const Tcb& At(size_t place) const { return *places_[place]; }
+  // These ask the cache for what FindByKey and Find will read.
   void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
   void ExpectId(AssociationId id) const { by_id_.Prefetch(id); }
-  void ExpectTouch(const Tcb& tcb) const { PrefetchLine(&touches_[PlaceOf(tcb)]); }
   // Asks the cache for all that the facts of messages will need, of up to kLookAhead associations.
   void Expect(std::span<const AssociationId> ids) const;
 
@@ -69,19 +68,15 @@ class TcbTable {
   void Erase(AssociationId id);
 
   // Notes that the association is carrying traffic, so that a successor knows whom to attend to first.
-  void Touch(AssociationId id) { TouchAt(PlaceOf(*Find(id))); }
-  void TouchAt(size_t place) { touches_[place].count = ++touch_count_; }
-  static size_t PlaceOf(const Tcb& tcb) { return tcb.place.value; }
+  // Each shard of a fork counts on from the same number, and hands its `own` count in afterwards.
+  void Touch(Tcb& tcb) { tcb.touched_at = {++touch_count_}; }
+  void Touch(Tcb& tcb, uint64_t& own) const { tcb.touched_at = {touch_count_ + ++own}; }
+  void AddTouches(uint64_t count) { touch_count_ += count; }
   std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
   uint64_t touch_count() const { return touch_count_; }
   size_t CountTouchedAfter(uint64_t touch_count) const;
 
  private:
-  struct LastTouch {
-    uint64_t count;
-    AssociationId id;
-  };
-
   // An Identity's key without the peer's port. Only this much is hashed, so one map finds by either.
   struct OwnHalf {
     explicit OwnHalf(uint64_t key) : value(key >> 16) {}
@@ -102,7 +97,7 @@ class TcbTable {
 
   IdMap<Tcb> by_id_;
   ShardDirectory directory_;
-  std::vector<LastTouch> touches_;  // unsorted: a list in order would have every message write to two cold neighbours
+  std::vector<Tcb*> places_;
   uint64_t touch_count_ = 0;
   absl::btree_set<AssociationId> ids_;
   SplitMap<uint64_t, const Tcb*, KeyHash, KeyEquality> by_key_;

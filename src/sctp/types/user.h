@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -105,20 +106,42 @@ struct MayBeMissing {
   bool confirmation = false;  // of a graceful close: the peer may have given it up, with all data acknowledged
 };
 
+// What a message took of its association's window, in Charge() units.
+struct WindowRefund {
+  AssociationId id;
+  size_t bytes = 0;
+};
+
 // Told what each fact means for the application, as the fact is applied: so on every replica alike.
-class User {
+// These are the calls that a forked shard makes too.
+class MessageSink {
  public:
-  virtual ~User() = default;
-  virtual void OnUp(const std::string& application, const AssociationInfo& info) = 0;
+  virtual ~MessageSink() = default;
   virtual void OnMessage(const std::string& application, AssociationId id, Message message, Extent tsns) = 0;
   // The peer has cumulatively acknowledged every send of this association up to `number`.
   virtual void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) = 0;
+  // No path leads to one of the peer's addresses any more, or one does again (RFC 6458, 6.1.2).
+  virtual void OnPathChanged(const std::string& /*application*/, AssociationId, const IpAddress&, bool /*up*/) {}
+};
+
+// Hears one shard in place of the User, and hands all of that in after the fork.
+class UserPart : public MessageSink {
+ public:
+  virtual void Join() = 0;
+};
+
+class User : public MessageSink {
+ public:
+  // These two are called in a fork, and only by a store that is told to DeferTo shards.
+  virtual std::unique_ptr<UserPart> MakePart(size_t /*shard*/, size_t /*shards*/) { return nullptr; }
+  // Does what it has put off for that shard, and adds the refunds that follow, for that shard's associations only.
+  virtual void DoDeferred(size_t /*shard*/, std::vector<WindowRefund>& /*refunds*/) {}
+
+  virtual void OnUp(const std::string& application, const AssociationInfo& info) = 0;
   // Once for each unconfirmed send, in order, before OnDown.
   virtual void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) = 0;
   virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing,
                       const AbortCause& cause) = 0;
-  // No path leads to one of the peer's addresses any more, or one does again (RFC 6458, 6.1.2).
-  virtual void OnPathChanged(const std::string& /*application*/, AssociationId, const IpAddress&, bool /*up*/) {}
   // For a handshake that an order began.
   virtual void OnConnectFailed(const std::string& /*application*/, AssociationId, uint64_t /*context*/, Answer) {}
 };

@@ -31,7 +31,7 @@ AssociationId Replica::Open(const std::string& application, uint32_t send_buffer
   sctp::Control control{.group = {.send_buffer = send_buffer},
                         .identity = {.local_port = local_port,
                                      .peer_port = peer_port != 0 ? peer_port : port,
-                                     .local_tag = {1},
+                                     .local_tag = local_tag,
                                      .peer_tag = {port}},
                         .addresses = {.list = {{*IpAddress::Parse(peer), 9899, true}}},
                         .local_addresses = {*IpAddress::Parse("192.0.2.1")},

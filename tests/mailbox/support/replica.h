@@ -30,6 +30,7 @@ class Replica : public Recorder, public sctp::Recorder {
   Store mailboxes;
   sctp::Store associations{mailboxes};
   Bytes log;
+  sctp::VerificationTag local_tag{1};  // of the associations that it opens
   size_t unreplicated = 0;
   bool rejects_commits = false;
   bool may_miscount = false;

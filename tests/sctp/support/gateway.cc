@@ -20,6 +20,51 @@ Evidence ProcessLeft(Engine& engine, Instant now) {
 
 }  // namespace
 
+namespace {
+
+class InboxPart final : public UserPart {
+ public:
+  explicit InboxPart(Inbox& inbox) : inbox_(inbox) {}
+
+  void OnMessage(const std::string& application, AssociationId id, Message message, Extent tsns) override {
+    calls_.push_back([=, this] { inbox_.OnMessage(application, id, message, tsns); });
+  }
+  void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override {
+    calls_.push_back([=, this] { inbox_.OnConfirmed(application, id, number); });
+  }
+  void OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) override {
+    calls_.push_back([=, this] { inbox_.OnPathChanged(application, id, peer, up); });
+  }
+  void Join() override {
+    for (const auto& call : std::exchange(calls_, {})) call();
+  }
+
+ private:
+  Inbox& inbox_;
+  std::vector<std::function<void()>> calls_;
+};
+
+struct OneSend final : Sends {
+  OneSend(const Tcb& tcb, RequestNumber its_number, const Message& message)
+      : number(its_number), payload(message.payload.Flat()), outgoing{tcb.id,         0,
+                                                                      payload.view(), message.payload_protocol,
+                                                                      message.stream, message.unordered} {
+    application = tcb.application;
+    all = {&outgoing, 1};
+    ids = {&outgoing.association, 1};
+  }
+  RequestNumber NumberOf(size_t) const override { return number; }
+  void Return(size_t) const override { HITLESS_ASSERT(false && "the association takes the test's send"); }
+
+  RequestNumber number;
+  Payload payload;
+  Outgoing outgoing;
+};
+
+}  // namespace
+
+std::unique_ptr<UserPart> Inbox::MakePart(size_t, size_t) { return std::make_unique<InboxPart>(*this); }
+
 IpAddress Ip(std::string_view text) { return IpAddress::Parse(text).value(); }
 
 void Inbox::OnUp(const std::string& application, const AssociationInfo& info) {
@@ -141,7 +186,7 @@ Evidence Gateway::Receive(const Route& route, ByteView packet, Arrival arrival) 
 
 void Gateway::Send(AssociationId id, Message message) {
   last_request_ = last_request_.next();
-  engine_->Send(id, {.number = last_request_, .message = std::move(message)});
+  engine_->Send(std::make_unique<OneSend>(*store().table().Find(id), last_request_, message));
 }
 
 void Gateway::Flush() {

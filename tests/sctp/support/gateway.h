@@ -20,6 +20,7 @@ struct Inbox : User {
     friend bool operator==(const Down&, const Down&) = default;
   };
 
+  std::unique_ptr<UserPart> MakePart(size_t shard, size_t shards) override;
   void OnUp(const std::string& application, const AssociationInfo& info) override;
   void OnMessage(const std::string& application, AssociationId id, Message message, Extent) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;

@@ -63,6 +63,7 @@ class Link {
   Instant dial_at_ = kLongAgo;
   Instant last_heard_ = kLongAgo;
   Instant pinged_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;  // anything, by a frame other than Ping
   Instant echoed_ = kLongAgo;
   Instant last_flush_ = kLongAgo;
   Presence announced_;

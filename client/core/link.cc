@@ -65,8 +65,8 @@ Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outl
   if (!output_.empty()) asked_at_ = now;
   const bool is_idle_worker = options_.worker && now >= asked_at_ + 2 * frame::kRoleInterval;
   const Duration wanted = std::max(role_.ping_interval, is_idle_worker ? frame::kRoleInterval * 3 / 5 : 0s);
-  const Duration interval = std::clamp(wanted, frame::kPingInterval,
-                                       std::max<Duration>(frame::kPingInterval, options_.silence_timeout / 4));
+  const Duration interval =
+      std::clamp(wanted, frame::kPingInterval, std::max<Duration>(frame::kPingInterval, options_.silence_timeout / 4));
   // Among requests too, so that the gateway can tell how long those have waited.
   if (announced_ != presence || echoed_ != role_.stamp || now >= pinged_at_ + interval) {
     echoed_ = role_.stamp;

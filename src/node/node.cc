@@ -235,7 +235,7 @@ bool Node::HasWholeWal() const {
   return primary() && primary()->durability().has_whole_wal() && !context_.arbiter.MayVoidWal();
 }
 
-Instant Node::Turn(Instant now) {
+Instant Node::Turn(Instant now, bool gathers) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
   if (IsWholeStandby() && !kept_.empty()) kept_.ReplaceWith(*replica_);
@@ -246,7 +246,7 @@ Instant Node::Turn(Instant now) {
   context_.load.OnApplicationsWait(server_.unfinished_for());
   context_.load.OnMessages(context_.counters.sctp.messages_received, context_.counters.mailbox.sends);
   const Instant load_deadline = context_.load.BeginTurn(now);
-  Instant deadline = Flush();
+  Instant deadline = Flush(gathers);
   for (Role former = role(); StepMembership(); former = role()) {
     ChangeRole(former);
     // A successor first lets the host tell the applications. Their answers are then on the way while it replays.
@@ -334,15 +334,19 @@ void Node::RaiseFormatOnceUpgraded() {
 }
 
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.
-Instant Node::Flush() {
+Instant Node::Flush(bool gathers) {
   const Instant now = context_.watch.now();
   if (!primary()) return server_.Flush(now);
+  const auto flush_engine = [&] {
+    if (!gathers) return primary()->FlushEngine();
+    primary()->engine().Settle();
+    return now + pace().gather;
+  };
   // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
   // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
   const Instant input = primary()->ingress().ProcessQueued();
-  if (!primary()->engine().deals()) return std::min({input, server_.Flush(now), primary()->FlushEngine()});
-  const Instant deadline =
-      std::min({input, primary()->FlushEngine(), primary()->ingress().ProcessLeft(), server_.Flush(now)});
+  if (!primary()->engine().deals()) return std::min({input, server_.Flush(now), flush_engine()});
+  const Instant deadline = std::min({input, flush_engine(), primary()->ingress().ProcessLeft(), server_.Flush(now)});
   if (!primary()->engine().has_dealt()) return deadline;
   primary()->engine().Settle();
   return now;

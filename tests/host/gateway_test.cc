@@ -44,8 +44,8 @@ TEST_F(GatewayTest, LoopThatWaitsForAHungHelperStillSleeps) {
   EXPECT_TRUE(RunUntil([&] { return gateway.Turn(), mate.spoke; }));
   int turns = 0;
   for (const Instant end = Now() + 100ms; Now() < end; ++turns) {
-    loop_.Wait(gateway.Turn(), gateway.heed());
-    loop_.Dispatch();
+    gateway.Wait(gateway.Turn());
+    gateway.TakeInput(Now());
   }
   EXPECT_LT(turns, 200);
 }

@@ -72,7 +72,6 @@ class Daemon {
  private:
   static constexpr Duration kLoopTimeout = 2s;
 
-  void Wait(Instant due, Instant load_due);
   void OnSignal(int signals);
   void ReportRole(std::string_view role);
   void NoteOwnershipOnce();

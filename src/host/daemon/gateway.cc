@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kHeartbeatSlack = 1ms;
 constexpr int kMaxHeartbeatRounds = 3;
 
+// Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
+constexpr Duration kInputPerTurn = 2000us;
+constexpr Duration kSpareTimeWithoutRounds = 300us;
+
 constexpr Duration kHelperPoll = 1ms;
 constexpr Duration kSocketRetry = 5s;
 
@@ -132,16 +136,39 @@ void Gateway::ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter, uint64_t
   moves ? node_.OfferArbiter(store) : SwitchArbiter();
 }
 
+// A timer that falls due between rounds waits too, since a turn of its own would cost as much as one with load.
+void Gateway::Wait(Instant due) {
+  gathers_ = Now() < next_round_at_;
+  if (gathers_ && due <= turn_began_at_) return void(loop_.Wait(due, Urgency::kControl));
+  while (Now() < next_round_at_) {
+    if (loop_.Wait(pool_.Help() ? kLongAgo : next_round_at_, Urgency::kControl)) return;
+  }
+  gathers_ = false;
+  loop_.Wait(due, heed());
+}
+
+// What comes after a quiet spell does not wait. Nor does what the standby has just acknowledged wait behind the load.
+void Gateway::TakeInput(Instant now) {
+  const auto release = [this] {
+    gathers_ = true;
+    Turn();
+    gathers_ = false;
+  };
+  if (loop_.Dispatch(std::min(kInputPerTurn, config_.node.pair.suspect_after / 6), release))
+    next_round_at_ = now + node_.pace().gather;
+}
+
 Instant Gateway::Turn() {
   if (heed() == Urgency::kLoad) peers_.PollHeartbeats();
-  const Instant now = HearMateUntilNow();
+  const Instant now = turn_began_at_ = HearMateUntilNow();
   Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : RunNode(now);
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
   deadline = std::min(deadline, connections_.Flush(Party::kMate));
   deadline = std::min(deadline, connections_.Flush(Party::kApplication));
   deadline = std::min(deadline, peers_.sender().Flush(now));
-  return std::min(deadline, pool_.Dispatch(now));
+  return std::min(deadline,
+                  pool_.Dispatch(now, node_.pace().gather > 0s ? next_round_at_ : Now() + kSpareTimeWithoutRounds));
 }
 
 Instant Gateway::RunNode(Instant now) {
@@ -151,7 +178,7 @@ Instant Gateway::RunNode(Instant now) {
   peers_.WatchBacklog(now);
   node_.OnHostLoad(MeasureLoad(now));
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
-  const Instant deadline = node_.Turn(now);
+  const Instant deadline = node_.Turn(now, gathers_);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
   kernel_->SetLone(node_.is_lone_primary());
   pool_.UseWorkers(node_.pace().uses_threads);

@@ -30,10 +30,12 @@ class Gateway final : private node::Environment, private Connections::Observer {
   // Takes charge of the kernel, reads the WAL and opens the sockets.
   absl::Status Start();
 
-  // Ends a round of input: runs the node, and writes its output. Returns when to call it again.
+  // The loop calls these three in turn. Under load it takes packets and requests only in *rounds*, so that they gather
+  // meanwhile. The mate, the disk and the arbiter are heard between rounds too.
+  void Wait(Instant due);
+  void TakeInput(Instant now);
+  // Runs the node, and writes its output. Returns when to call it again.
   Instant Turn();
-  // What the next Wait should heed.
-  Urgency heed() const;
   Headroom::Work work() const;
   bool stands_still() const { return helper_hangs_; }
 
@@ -46,7 +48,6 @@ class Gateway final : private node::Environment, private Connections::Observer {
   SpoolThread& spools() { return spools_; }
   arbiter::Arbiter* arbiter_client() { return arbiter_.get(); }  // null for a single gateway
   node::Node& node() { return node_; }
-  Pool& pool() { return pool_; }
   PeerNetwork& peers() { return peers_; }
   Acceptor& acceptor() { return connections_.acceptor(); }  // for any thread
   std::span<const std::unique_ptr<HeartbeatSocket>> heartbeats() const { return heartbeats_; }
@@ -54,6 +55,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   const kernel::Kernel& kernel() const { return *kernel_; }
 
  private:
+  Urgency heed() const;
   absl::Status MeetMateAndArbiter();
   Instant HearMateUntilNow();
   bool WaitsForHungHelper(Instant now);
@@ -143,6 +145,9 @@ class Gateway final : private node::Environment, private Connections::Observer {
   HugePages huge_pages_;
   size_t wasted_memory_ = 0;
   Instant waste_measured_at_ = kLongAgo;
+  Instant turn_began_at_ = kLongAgo;
+  Instant next_round_at_ = kLongAgo;
+  bool gathers_ = false;  // The load is left for the next round.
   Instant heard_until_ = kLongAgo;
   bool helper_hangs_ = false;
   Instant hang_found_at_;

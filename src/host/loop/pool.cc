@@ -11,16 +11,14 @@ namespace hitless::host {
 namespace {
 
 constexpr Duration kTick = 250us;
-// A worker that has run out of work looks out for more, for about as long as a sleep would cost.
-constexpr Duration kLinger = 20us;
-// One that has been called and has not come by then gets no core, and another is called.
+// A worker that has been called and has not come by then gets no core, and another is called.
 constexpr Duration kLongestWakeUp = 1ms;
 constexpr Duration kForkPerThread = 60us;
 // A loop that slept would have to wait for its core again, and the others have begun only a little later than it has.
 constexpr Duration kLongestSpinAtJoin = 200us;
 
-// What the loop does by itself in a turn, before it wakes the first worker, and at most.
-constexpr Duration kLoopsOwnShare = 300us;
+// What the loop does by itself in a turn, at least and at most.
+constexpr Duration kLoopsLeastWork = 50us;
 constexpr Duration kLoopsLongestWork = 1ms;
 // A loop that runs in real time can keep the workers from their cores.
 constexpr Duration kLagOfJob = 10ms;
@@ -85,7 +83,6 @@ void Pool::RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) {
   task_ = &task;
   unfinished_ = tasks - 1;
   unclaimed_ = (~uint64_t{0} >> (kMostTasks - tasks)) - 1;
-  ++news_;
   CallForFork();
   Instant began = Now();
   task(0);
@@ -127,7 +124,7 @@ bool Pool::RunTask(size_t thread) {
   return false;
 }
 
-Instant Pool::Dispatch(Instant now) {
+Instant Pool::Dispatch(Instant now, Instant spare_until) {
   for (Worker& worker : workers_) worker.in_step.HurryIfOlderThan(kLongestStep);
   Lock lock(mutex_);
   const auto lags = [&](const Job* job) {
@@ -137,10 +134,10 @@ Instant Pool::Dispatch(Instant now) {
   const bool must_work = !has_workers() || std::ranges::any_of(jobs_, lags);
   const bool may_work = std::ranges::all_of(workers_, has_nothing_to_do);
   now = Now();
-  const Instant until = now + (must_work ? kLoopsLongestWork : may_work ? kLoopsOwnShare : 0s);
+  const Duration own_share = std::clamp(spare_until - now, kLoopsLeastWork, kLoopsLongestWork);
+  const Instant until = now + (must_work ? kLoopsLongestWork : may_work ? own_share : 0s);
   for (Job* job = nullptr; now < until && (job = MostUrgent(now)) != nullptr; now = Now()) RunStep(*job, lock);
   const Instant due = NextDue();
-  if (due <= now) ++news_;
   UnlockAndWake(lock, CallForJobs(now));
   return must_work ? due : kNever;
 }
@@ -161,7 +158,7 @@ void Pool::Work(size_t number) {
     const Instant now = Now();
     worker.looks_at = kLongAgo;
     Job* const job = in_use_ ? MostUrgent(now) : nullptr;
-    if (unclaimed_ != 0 && !(job && job->deadline() <= now)) {
+    if (unclaimed_ != 0 && !(job && job->patience_ == 0s)) {
       lock.unlock();
       worker.in_fork.lock();
       RunTask(number + 1);
@@ -172,21 +169,14 @@ void Pool::Work(size_t number) {
       RunStep(*job, lock);
       worker.in_step.Release();
     } else {
-      Rest(worker, lock);
+      Sleep(worker, lock);
     }
   }
 }
 
 // The last worker to fall asleep sets an alarm for the next job. Until then the others see to it.
-void Pool::Rest(Worker& worker, Lock& lock) {
-  const uint64_t news = news_;
-  const Instant until = std::min(Now() + kLinger, in_use_ ? NextDue() : kNever);
-  lock.unlock();
-  while (news_ == news && unclaimed_ == 0 && Now() < until) continue;
-  lock.lock();
+void Pool::Sleep(Worker& worker, Lock& lock) {
   const Instant due = in_use_ ? NextDue() : kNever;
-  if (stopping_ || unclaimed_ != 0 || due <= Now()) return;
-
   const auto sees_to_it = [&](const Worker& other) { return &other != &worker && other.looks_at <= due; };
   const Instant alarm = std::ranges::any_of(workers_, sees_to_it) ? kNever : due;
   worker.sleeps = true;

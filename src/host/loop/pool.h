@@ -33,7 +33,7 @@ class Pool {
     // It works for about 100 µs at most, and returns when to be called again.
     using Step = std::function<Instant()>;
 
-    // Once it has been due for `patience`, it goes before a fork and is worth waking a worker.
+    // Once it has been due for `patience`, it is worth waking a worker. One that has none even goes before a fork.
     Job(Pool& pool, Duration patience, Step step);
     Job(const Job&) = delete;
     ~Job();  // waits for the step under way
@@ -78,9 +78,9 @@ class Pool {
   // there stops the loop, and with it the heartbeats.
   void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task);
 
-  // Ends a turn, and has the jobs run that are due. The loop runs them itself while the workers all sleep, and helps
-  // when they lag. It works for a millisecond at most, and returns when to be called again.
-  Instant Dispatch(Instant now);
+  // Ends a turn, and has the jobs run that are due. While the workers all sleep, the loop spends what time it has to
+  // spare on them, and it helps when they lag. It works for a millisecond at most, and returns when to be called again.
+  Instant Dispatch(Instant now, Instant spare_until = kLongAgo);
   // For a loop that has a moment to spare: takes one step of a job, if any is due.
   bool Help();
 
@@ -112,7 +112,7 @@ class Pool {
   };
 
   void Work(size_t number);
-  void Rest(Worker& worker, Lock& lock);
+  void Sleep(Worker& worker, Lock& lock);
   Job* MostUrgent(Instant now) const;
   Instant NextDue() const;
   void RunStep(Job& job, Lock& lock);
@@ -134,8 +134,6 @@ class Pool {
   std::vector<Job*> jobs_;
   bool in_use_ = true;
   bool stopping_ = false;
-
-  alignas(kCacheLine) std::atomic<uint64_t> news_ = 0;  // counts what a worker that lingers should look at
 
   alignas(kCacheLine) std::atomic<uint64_t> unclaimed_ = 0;  // a bit for each task of the fork
   std::atomic<size_t> unfinished_ = 0;

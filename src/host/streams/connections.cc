@@ -17,7 +17,7 @@ constexpr double kReclaimBelow = 0.75;        // of either
 constexpr size_t kWorthLending = 192 * kKiB;  // a backlog being delivered, or a snapshot
 constexpr size_t kMostWrittenInTurn = 2 * kMiB;
 
-constexpr Duration kPatienceOfLink = 30us;  // All output waits for its round trip.
+constexpr Duration kPatienceOfLink = 0us;  // All output waits for its round trip.
 constexpr Duration kPatienceOfApplication = 150us;
 constexpr Duration kReclaimAgainAfter = 100us;
 

@@ -19,6 +19,7 @@ target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgCon
                       prometheus-cpp::core)
 set_source_files_properties(host/version.cc PROPERTIES COMPILE_DEFINITIONS HITLESS_VERSION="${PROJECT_VERSION}")
 hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)
+hitless_embed_bpf(hitless_host host/packets/packet_ring.bpf.c hitless::host kRingProgram)
 
 hitless_layer(cli hitless_host hitless_aside CLI11::CLI11 PkgConfig::pcap)
 set_source_files_properties(cli/main.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # Tests link the rest.

@@ -49,7 +49,6 @@ hitless_drill(stale-twin stale-twin --set failover.cold_start_after_ms=2600)
 hitless_drill(rogue rogue --rogue renege,crumbs,hoard,stray,forge,init --rogue-mbit-s 6)
 hitless_drill(spares spares --reclaim --set spares.vacant_after_ms=1000 --set arbiter.poll_ms=200)
 hitless_drill(io_threads power-off --set io_threads=2)
-hitless_drill(packet-rings gateway-dials --set packet_rings=true)
 
 # Shadowing needs eBPF, which a user namespace does not give.
 execute_process(COMMAND id -u OUTPUT_VARIABLE user OUTPUT_STRIP_TRAILING_WHITESPACE)

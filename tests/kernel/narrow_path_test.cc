@@ -38,7 +38,7 @@ class NarrowPath : public Site {
     ReceiveSpace space;
     return Eventually([&] {
       sendto(sender.sender(0), packet.data(), packet.size(), 0, destination.raw(), destination.size());
-      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) > 0;
+      return receiver.Receive(PacketQueue::kEstablished, space, [](auto) {}) > 0;
     });
   }
 
@@ -60,7 +60,7 @@ TEST_P(NarrowPath, GsoBatchThatDoesNotFitTheInterfaceGoesPacketByPacket) {
     const std::array gso_batch = {&packet, &packet, &packet};
     EXPECT_EQ(SendSome(gso_batch, /*in_gso_batches=*/true, /*too_late=*/[] { return false; }).lost, 0);
     ReceiveSpace space;
-    return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) >= 3;
+    return receiver.Receive(PacketQueue::kEstablished, space, [](auto) {}) >= 3;
   }));
 }
 
@@ -78,7 +78,7 @@ TEST_P(NarrowPath, FragmentsThatWeCutAreJoinedByTheFarHost) {
         const SocketAddress destination(receiver.local(), 0);
         sendto(sender.fragment_sender(), fragment.data(), fragment.size(), 0, destination.raw(), destination.size());
       }
-      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [&](std::span<const sctp::Datagram> datagrams) {
+      return receiver.Receive(PacketQueue::kEstablished, space, [&](std::span<const sctp::Datagram> datagrams) {
         joined.assign(datagrams[0].packet.begin(), datagrams[0].packet.end());
       }) > 0;
     }));
@@ -97,7 +97,7 @@ TEST_P(NarrowPath, PacketToAMulticastGroupIsNotTakenForOurs) {
   EXPECT_TRUE(Eventually([&] {
     send(ipv4() ? "224.0.0.1" : "ff02::1", 100);
     send(Address(kA), 200);
-    return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](std::span<const sctp::Datagram> datagrams) {
+    return receiver.Receive(PacketQueue::kEstablished, space, [](std::span<const sctp::Datagram> datagrams) {
       for (const sctp::Datagram& each : datagrams) EXPECT_EQ(each.packet.size(), 200u);
     }) > 0;
   }));

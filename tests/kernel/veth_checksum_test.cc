@@ -4,7 +4,7 @@
 #include <net/if.h>
 #include <poll.h>
 
-#include "host/packets/packet_ring.h"
+#include "host/packets/peer_socket.h"
 #include "site.h"
 #include "wire/packet.h"
 
@@ -13,13 +13,13 @@ namespace {
 
 class VethChecksums : public Site {
  protected:
-  using Queue = PeerSocket::Queue;
+  using Queue = PacketQueue;
 
   IpAddress Ip(int host) const { return *IpAddress::Parse(Address(host)); }
 
-  PeerSocket OpenSocket() {
+  PeerSocket OpenSocket(PacketRings* rings = nullptr) {
     a_.Enter();
-    return PeerSocket::Open(Ip(kA), sctp::Transport::kIp, 0, /*senders=*/1, log_).value();
+    return PeerSocket::Open(Ip(kA), sctp::Transport::kIp, 0, /*senders=*/1, log_, rings).value();
   }
 
   // With a zero for its checksum. `left_to_hardware` marks it as Linux's SCTP does; otherwise it is as from a wire.
@@ -80,8 +80,7 @@ TEST_P(VethChecksums, AreFilledInThoughThousandsWaitInAnotherQueue) {
   constexpr size_t kInits = 3000;
   const auto a = StartServing(ConfigOf(Side::kA));
   const PeerSocket socket = OpenSocket();
-  if (!host::SetOption(socket.error_descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, 1))
-    GTEST_SKIP() << "the queues are short";
+  if (!host::SetOption(socket.sender(0), SOL_SOCKET, SO_RCVBUFFORCE, 1)) GTEST_SKIP() << "the queues are short";
   for (int burst = 0; burst < 10; ++burst) SendWithoutChecksum(wire::ChunkType::kInit, 1, true, kInits / 10);
   SendWithoutChecksum(wire::ChunkType::kData, 2, true);
   EXPECT_EQ(Verdicts(1, socket, Queue::kEstablished), std::vector{true});
@@ -89,13 +88,14 @@ TEST_P(VethChecksums, AreFilledInThoughThousandsWaitInAnotherQueue) {
 }
 
 TEST_P(VethChecksums, AreFilledInLikewiseInARing) {
-  if (!ipv4()) GTEST_SKIP() << "rings are for IPv4";
+  NEEDS_FENCE();
   const auto a = StartServing(ConfigOf(Side::kA));
-  a_.Enter();
-  const auto ring = ReceiveRing::Open("eth0", Ip(kA), sctp::Transport::kIp, 0).value();
+  const auto rings = PacketRings::Load().value();
+  const PeerSocket socket = OpenSocket(rings.get());
+  const PacketSource ring = rings->source(Queue::kEstablished);
   SendWithoutChecksum(wire::ChunkType::kData, 1, true);
   SendWithoutChecksum(wire::ChunkType::kData, 2, false);
-  EXPECT_EQ(Verdicts(2, ring->descriptor(), [&](const PacketHandler& handler) { ring->Receive(handler); }),
+  EXPECT_EQ(Verdicts(2, ring.descriptor, [&](const PacketHandler& handler) { ring.read(space_, handler); }),
             (std::vector{true, false}));
 }
 

@@ -78,7 +78,6 @@ def test_keys_in_which_the_two_machines_may_differ_meanwhile(site):
         "state_dir": "other-state",
         "run_dir": "other-run",
         "threads": 3,
-        "packet_rings": True,
         "always_parallel": True,
         "realtime_priority": 0,
         "log_format": "json",

@@ -46,7 +46,6 @@ void ReadProcess(Section& file, Config& config) {
   config.threads = std::min(CountCores(), kMostThreadsByDefault);
   config.threads_given = file.Read("threads", config.threads, 1, kMaxThreads);
   config.node.shards = config.threads;
-  file.Read("packet_rings", config.packet_rings);
   file.Read("always_parallel", config.node.always_forks);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
@@ -393,6 +392,7 @@ void RenameFormerKeys(toml::table& file) {
   RenameKey(file, "shards", "io_threads");
   RenameKey(file, "io_threads", "threads");
   file.erase("state_threads");
+  file.erase("packet_rings");
   RenameKey(file, "journal", "wal");
   if (toml::table* failover = file["failover"].as_table()) {
     RenameKey(*failover, "patience_ms", "max_timeout_ms");

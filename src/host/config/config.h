@@ -112,10 +112,6 @@ struct Config {
   std::filesystem::path run_dir = "/run/hitless";
   unsigned threads = 1;
   bool threads_given = false;
-  // Saves 3 to 28% of the processor time. Off because those packets then pass by the host's firewall, routing rules and
-  // IPsec. Turn it on for high rates directly over IP, on a host that relies on none of those. See
-  // journal/packet-rings.md.
-  bool packet_rings = false;
   int realtime_priority = 10;
   LogFormat log_format = LogFormat::kText;
   Severity log_level = Severity::kInfo;

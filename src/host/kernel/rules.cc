@@ -12,8 +12,10 @@
 namespace hitless::host::kernel {
 namespace {
 
+// The gateway's own packets are spared the other rules, which would add a fifth to the cost of sending them.
+constexpr char kOurs[] = "meta mark & {:#x} == {:#x} meta l4proto != icmp meta l4proto != icmpv6 accept\n";
 // A host with the sctp module loaded answers every packet with an ABORT, even while our raw socket is open.
-constexpr char kUnmarkedSctp[] = "{0} saddr {1} meta l4proto sctp meta mark & {2:#x} != {3:#x} counter drop\n";
+constexpr char kUnmarkedSctp[] = "{} saddr {} meta l4proto sctp counter drop\n";
 constexpr char kUnreachable4[] = "ip saddr {} icmp type destination-unreachable counter drop\n";
 // IPv6 calls an unknown protocol a parameter problem (RFC 4443, 3.4).
 constexpr char kUnreachable6[] =
@@ -50,12 +52,12 @@ std::string ArpRules(const Config& config) {
 }
 
 std::string InetRules(const Config& config) {
-  std::string rules;
+  std::string rules = fmt::format(kOurs, ~uint32_t{kFenceGeneration}, BaseMark(config));
   for (const auto& networks : config.service) {
     for (const IpNetwork& network : networks) {
       const std::string address = network.address.ToString();
       const bool ipv4 = network.address.family() == Family::kIpv4;
-      rules += fmt::format(kUnmarkedSctp, ipv4 ? "ip" : "ip6", address, ~uint32_t{kFenceGeneration}, BaseMark(config));
+      rules += fmt::format(kUnmarkedSctp, ipv4 ? "ip" : "ip6", address);
       rules += ipv4 ? fmt::format(kUnreachable4, address) : fmt::format(kUnreachable6, address);
       if (!ipv4) rules += fmt::format(kNoRoute6, fmt::join(network.address.octets, ""));
     }

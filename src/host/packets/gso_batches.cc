@@ -8,7 +8,6 @@
 #include <tuple>
 
 #include "base/assert.h"
-#include "host/packets/frame_sender.h"
 #include "host/system/socket.h"
 #include "sctp/types/packet_list.h"
 #include "wire/packet.h"
@@ -79,14 +78,6 @@ class MessageHeader {
 
 // One system call. Returns how many packets the kernel took; if none, errno says why.
 size_t HandToKernel(Packets packets, bool in_gso_batches, const std::function<bool()>& too_late) {
-  if (FrameSender* const frames = packets.front()->frames) {
-    if (too_late()) return packets.size();
-    if (const size_t taken = frames->Send(packets)) return taken;
-    const auto other_peer = [&](const OutgoingPacket* each) {
-      return each->datagram.route != packets[0]->datagram.route;
-    };
-    packets = {packets.begin(), std::ranges::find_if(packets, other_peer)};
-  }
   std::array<iovec, kMaxPacketsAtOnce> contents;
   std::array<MessageHeader, kMaxPacketsAtOnce> message_headers;
   std::array<mmsghdr, kMaxPacketsAtOnce> headers;

@@ -6,14 +6,11 @@
 
 namespace hitless::host {
 
-class FrameSender;
-
 struct OutgoingPacket {
   sctp::Datagram datagram;
   int socket = -1;
-  uint32_t mark = 0;              // SO_MARK; zero for none
-  FrameSender* frames = nullptr;  // It is tried first.
-  uint32_t opening = 0;           // of the fence, under which it was queued
+  uint32_t mark = 0;     // SO_MARK; zero for none
+  uint32_t opening = 0;  // of the fence, under which it was queued
 };
 
 struct SendOutcome {

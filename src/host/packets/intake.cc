@@ -1,8 +1,6 @@
 #include "host/packets/intake.h"
 
-#include <linux/sockios.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 
 #include "node/load_controller.h"
 
@@ -11,9 +9,6 @@ namespace {
 
 constexpr size_t kMaxUnreadBytes = 8 * kMiB;
 constexpr int kReadsInPoll = 4;
-
-// The kernel stamps packets by a clock that may be set.
-constexpr Duration kOldestBelieved = 10s;
 
 bool HasInput(int descriptor) {
   pollfd watched = {.fd = descriptor, .events = POLLIN};
@@ -24,17 +19,16 @@ size_t MemoryOf(const sctp::SortedPackets& packets) { return sizeof packets + pa
 
 }  // namespace
 
-Intake::Intake(int descriptor, Read read, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
+Intake::Intake(PacketSource source, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
                const BatchHandler& handler)
-    : descriptor_(descriptor),
-      read_(std::move(read)),
+    : source_(std::move(source)),
       between_reads_(between_reads),
       loop_(loop),
       space_(space),
       handler_(handler),
       batches_watch_(loop, batches_.descriptor(), Urgency::kLoad, [this] { ReadBatches(); }) {
   SetMode(Mode::kWatched);
-  ArrivalOfLatest(Now());  // The kernel notes arrivals only once it has been asked.
+  source_.age_of_latest();  // A socket notes arrivals only once it has been asked.
 }
 
 void Intake::SetMode(Mode mode) {
@@ -43,7 +37,8 @@ void Intake::SetMode(Mode mode) {
   if (std::exchange(mode_, mode) == mode) return;
   left_since_ = kNever;
   socket_watch_.reset();
-  if (mode == Mode::kWatched) socket_watch_.emplace(loop_, descriptor_, Urgency::kLoad, [this] { ReadSocket(); });
+  if (mode == Mode::kWatched)
+    socket_watch_.emplace(loop_, source_.descriptor, Urgency::kLoad, [this] { ReadSocket(); });
   if (mode != Mode::kOffloaded) return;
   helper_read_at_ = Now();
   behind_since_ = kNever;
@@ -55,15 +50,6 @@ void Intake::Poll(Instant now) {
   ReadSocket();
 }
 
-// A ring does not tell, so there it is when the ring was last seen empty.
-Instant Intake::ArrivalOfLatest(Instant now) const {
-  const Instant earliest = std::min(behind_since_.load(), now);
-  timespec stamp;
-  if (ioctl(descriptor_, SIOCGSTAMPNS, &stamp) != 0) return earliest;
-  const Duration age = std::chrono::system_clock::now().time_since_epoch() - (stamp.tv_sec * 1s + stamp.tv_nsec * 1ns);
-  return now - std::clamp<Duration>(age, 0s, kOldestBelieved);
-}
-
 void Intake::ReadSocket() {
   if (claimed_.exchange(true)) return;
   // What a helper has read came earlier.
@@ -71,14 +57,14 @@ void Intake::ReadSocket() {
     bool more = false;
     int reads = 0;
     do {
-      more = read_(space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); }) ==
+      more = source_.read(space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); }) ==
              ReceiveSpace::kSlots;
     } while (more && (mode_ == Mode::kPolled ? ++reads < kReadsInPoll : loop_.has_time(node::TurnShares::kPackets)));
     const Instant now = Now();
     // A socket that the last read has just emptied would never be reported ready, to say so.
-    more = more && HasInput(descriptor_);
+    more = more && HasInput(source_.descriptor);
     behind_since_ = more ? std::min(now, behind_since_.load()) : kNever;
-    left_since_ = more ? ArrivalOfLatest(now) : kNever;
+    left_since_ = more ? now - source_.age_of_latest() : kNever;
   }
   claimed_ = false;
 }
@@ -102,7 +88,8 @@ bool Intake::ReadForLoop(ReceiveSpace& space) {
   if ((behind_since_.load() == kNever && now < helper_read_at_.load() + between_reads_) || claimed_.exchange(true))
     return false;
   const bool has_room = unread_bytes_ < kMaxUnreadBytes;
-  const bool more = has_room && read_(space, [this](auto datagrams) { HandOver(datagrams); }) == ReceiveSpace::kSlots;
+  const bool more =
+      has_room && source_.read(space, [this](auto datagrams) { HandOver(datagrams); }) == ReceiveSpace::kSlots;
   if (has_room) behind_since_ = more ? std::min(now, behind_since_.load()) : kNever;
   helper_read_at_ = now;
   claimed_ = false;
@@ -110,7 +97,7 @@ bool Intake::ReadForLoop(ReceiveSpace& space) {
 }
 
 void Intake::HandOver(std::span<const sctp::Datagram> datagrams) {
-  const Instant arrived_at = datagrams.size() >= ReceiveSpace::kSlots ? ArrivalOfLatest(Now()) : Now();
+  const Instant arrived_at = Now() - (datagrams.size() >= ReceiveSpace::kSlots ? source_.age_of_latest() : 0s);
   sctp::SortedPackets::ReadAll(datagrams, [&](auto batch) {
     unread_bytes_ += MemoryOf(*batch);
     batches_.Push({std::move(batch), arrived_at});

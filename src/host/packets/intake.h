@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "host/loop/event_loop.h"
-#include "host/packets/peer_socket.h"
+#include "host/packets/packet_source.h"
 #include "sctp/types/sorted_packets.h"
 
 namespace hitless::host {
@@ -11,13 +11,12 @@ namespace hitless::host {
 // Returns whether the node is ready for more in this turn.
 using BatchHandler = std::function<bool(std::unique_ptr<sctp::SortedPackets>)>;
 
-// Brings the packets of one socket's established associations to the loop, in order.
+// Brings the packets of established associations from one socket or ring to the loop, in order.
 //
 // Usually the loop reads the socket itself. When packets pour in, that would take a sixth of its time, so another
 // thread reads it, and hands over batches that the loop passes to the shards unread.
 class Intake {
  public:
-  using Read = std::function<size_t(ReceiveSpace&, const PacketHandler&)>;
   enum class Mode : uint8_t {
     kWatched,    // A packet wakes the loop.
     kPolled,     // It waits for a turn that the loop makes anyway, which comes with each heartbeat to the mate.
@@ -25,7 +24,7 @@ class Intake {
   };
 
   // Unless it is watched, an empty socket is read again only after `between_reads`. The references must outlive it.
-  Intake(int descriptor, Read read, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
+  Intake(PacketSource source, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
          const BatchHandler& handler);
 
   void SetMode(Mode mode);
@@ -46,12 +45,9 @@ class Intake {
 
   void ReadSocket();
   void ReadBatches();
-  // Of the packet that was read last. For the thread that has claimed the socket.
-  Instant ArrivalOfLatest(Instant now) const;
   void HandOver(std::span<const sctp::Datagram> datagrams);
 
-  const int descriptor_;
-  const Read read_;
+  const PacketSource source_;
   const Duration between_reads_;
   EventLoop& loop_;
   ReceiveSpace& space_;

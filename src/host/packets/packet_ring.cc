@@ -1,137 +1,119 @@
 #include "host/packets/packet_ring.h"
 
-#include <fmt/format.h>
-#include <linux/filter.h>
-#include <linux/if_ether.h>
-#include <linux/if_packet.h>
-#include <net/if.h>
-#include <netinet/ip.h>
-#include <netinet/udp.h>
-#include <nftables/libnftables.h>
+#include <bpf/libbpf.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <atomic>
 
+#include "host/packets/ring_entry.h"
 #include "host/system/errors.h"
-#include "host/system/secure_random.h"
-#include "wire/packet.h"
 
 namespace hitless::host {
+
+extern const ByteView kRingProgram;  // packet_ring.bpf.c, as the build compiled it
+
 namespace {
 
-constexpr unsigned kRingSlotSize = 2048, kRingSlots = 8192, kRingBlockSize = 128 * kKiB;
-constexpr unsigned kLargestInRing = 1900;  // A slot begins with the kernel's header.
-constexpr uint32_t kVlanIdBits = 0x0fff, kIpv4WithoutOptions = 0x45, kFragmentBits = IP_MF | IP_OFFMASK;
+// The kernel maps a ring twice in a row, so that no entry is split. Only one entry ever reaches into the second.
+constexpr size_t kLargestRingEntry = 128 * kKiB;
+constexpr size_t kRingReadAhead = 1024;
 
-// It must take exactly what the rule below drops.
-bool AttachRingFilter(int socket, const IpAddress& local, bool udp, uint16_t udp_port) {
-  std::vector<sock_filter> code;
-  const auto demand = [&](uint16_t size, uint32_t offset, uint16_t test, uint32_t value, bool holds) {
-    code.push_back(BPF_STMT(BPF_LD | size | BPF_ABS, offset));
-    code.push_back(BPF_JUMP(BPF_JMP | test | BPF_K, value, holds, !holds));
-    code.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
-  };
-  const uint32_t first_chunk = sizeof(iphdr) + (udp ? sizeof(udphdr) : 0) + wire::CommonHeader::kSize;
-  demand(BPF_W, SKF_AD_OFF + SKF_AD_PROTOCOL, BPF_JEQ, ETH_P_IP, true);
-  demand(BPF_W, SKF_AD_OFF + SKF_AD_PKTTYPE, BPF_JEQ, PACKET_OTHERHOST, false);
-  // The interface's tap also sees the frames of the VLANs that it carries, which are other networks.
-  demand(BPF_W, SKF_AD_OFF + SKF_AD_VLAN_TAG, BPF_JSET, kVlanIdBits, false);
-  demand(BPF_B, 0, BPF_JEQ, kIpv4WithoutOptions, true);
-  demand(BPF_W, offsetof(iphdr, daddr), BPF_JEQ, wire::Load32(local.bytes(), 0), true);
-  demand(BPF_B, offsetof(iphdr, protocol), BPF_JEQ, udp ? IPPROTO_UDP : IPPROTO_SCTP, true);
-  demand(BPF_H, offsetof(iphdr, frag_off), BPF_JSET, kFragmentBits, false);
-  demand(BPF_H, offsetof(iphdr, tot_len), BPF_JGT, kLargestInRing, false);
-  if (udp) demand(BPF_H, sizeof(iphdr) + offsetof(udphdr, dest), BPF_JEQ, udp_port, true);
-  demand(BPF_B, first_chunk, BPF_JEQ, static_cast<uint8_t>(wire::ChunkType::kInit), false);
-  demand(BPF_B, first_chunk, BPF_JEQ, static_cast<uint8_t>(wire::ChunkType::kCookieEcho), false);
-  code.push_back(BPF_STMT(BPF_RET | BPF_K, UINT32_MAX));
-  const sock_fprog program = {static_cast<uint16_t>(code.size()), code.data()};
-  return setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
+size_t PageSize() {
+  static const auto size = static_cast<size_t>(getpagesize());
+  return size;
 }
 
-std::string RingRule(const std::string& interface, const IpAddress& local, bool udp, uint16_t udp_port) {
-  const size_t chunk_bit = 8 * (sizeof(iphdr) + (udp ? sizeof(udphdr) : 0) + wire::CommonHeader::kSize);
-  return fmt::format(R"(table netdev hitless_ring_{0:x} {{
-      flags owner;
-      chain ingress {{
-        type filter hook ingress device "{2}" priority 0;
-        ip daddr {3} ip protocol {1} ip hdrlength 5 ip frag-off & 0x3fff == 0 ip length <= {4} {5} @nh,{6},8 != 1 @nh,{6},8 != 10 drop
-      }}
-    }})",
-                     RandomNumber(), udp ? "udp" : "sctp", interface, local.ToString(), kLargestInRing,
-                     udp ? fmt::format("udp dport {}", udp_port) : "", chunk_bit);
-}
+IpAddress AddressIn(const __u32 (&words)[4]) { return {std::bit_cast<decltype(IpAddress::octets)>(words)}; }
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(const std::string& interface, const IpAddress& local,
-                                                               sctp::Transport transport, uint16_t udp_port) {
-  std::unique_ptr<ReceiveRing> ring(new ReceiveRing(local, transport));
-  ring->socket_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int socket = ring->descriptor();
-  const bool udp = transport == sctp::Transport::kUdp;
-  const tpacket_req size = {kRingBlockSize, kRingSlots * kRingSlotSize / kRingBlockSize, kRingSlotSize, kRingSlots};
-  if (!SetOption(socket, SOL_PACKET, PACKET_VERSION, TPACKET_V2) ||
-      !SetOption(socket, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) || !AttachRingFilter(socket, local, udp, udp_port) ||
-      setsockopt(socket, SOL_PACKET, PACKET_RX_RING, &size, sizeof size) != 0) {
-    return SystemError("open a packet ring on " + interface);
-  }
-  void* const slots = mmap(nullptr, kRingSlots * kRingSlotSize, PROT_READ | PROT_WRITE, MAP_SHARED, socket, 0);
-  if (slots == MAP_FAILED) return SystemError("map a packet ring");
-  ring->slots_ = static_cast<uint8_t*>(slots);
-  ring->interface_ = interface;
-  ring->udp_port_ = udp_port;
-  if (absl::Status status = ring->Attach(); !status.ok()) return status;
+absl::StatusOr<std::unique_ptr<PacketRing>> PacketRing::Map(int descriptor, size_t size, PacketRings& rings) {
+  std::unique_ptr<PacketRing> ring(new PacketRing(descriptor, size, rings));
+  void* const ours = mmap(nullptr, PageSize(), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (ours == MAP_FAILED) return SystemError("map a packet ring");
+  ring->read_position_ = static_cast<uint64_t*>(ours);
+  void* const kernels = mmap(nullptr, PageSize() + size + kLargestRingEntry, PROT_READ, MAP_SHARED, descriptor,
+                             static_cast<off_t>(PageSize()));
+  if (kernels == MAP_FAILED) return SystemError("map a packet ring");
+  ring->write_position_ = static_cast<uint64_t*>(kernels);
   return ring;
 }
 
-absl::Status ReceiveRing::Attach() {
-  const sockaddr_ll on = {AF_PACKET, htons(ETH_P_ALL), static_cast<int>(if_nametoindex(interface_.c_str()))};
-  if (on.sll_ifindex == 0 || bind(descriptor(), reinterpret_cast<const sockaddr*>(&on), sizeof on) != 0) {
-    return SystemError("bind a packet ring to " + interface_);
-  }
-  if (!rules_) rules_ = nft_ctx_new(NFT_CTX_DEFAULT);  // Only once: it ends the process if there is no descriptor.
-  const std::string rule = RingRule(interface_, local_, transport_ == sctp::Transport::kUdp, udp_port_);
-  if (nft_run_cmd_from_buffer(rules_, rule.c_str()) == 0) return absl::OkStatus();
-  return absl::FailedPreconditionError("cannot install a packet ring's rule on " + interface_);
+PacketRing::~PacketRing() {
+  if (read_position_) munmap(read_position_, PageSize());
+  if (write_position_) munmap(write_position_, PageSize() + size_ + kLargestRingEntry);
 }
 
-ReceiveRing::~ReceiveRing() {
-  if (rules_) nft_ctx_free(rules_);
-  if (slots_) munmap(slots_, kRingSlots * kRingSlotSize);
+PacketSource PacketRing::source() {
+  return {descriptor_, std::bind_front(&PacketRing::Read, this), [this] { return Now() - latest_arrival_; }};
 }
 
-size_t ReceiveRing::Receive(const PacketHandler& handler) {
-  const auto slot = [&](size_t ahead) {
-    return reinterpret_cast<tpacket2_hdr*>(slots_ + (next_ + ahead) % kRingSlots * kRingSlotSize);
-  };
-  const bool udp = transport_ == sctp::Transport::kUdp;
+// The layout is that of the kernel's Documentation/bpf/ringbuf.rst. libbpf would hand over one entry at a time.
+size_t PacketRing::Read(ReceiveSpace& space, const PacketHandler& handler) {
+  uint8_t* const entries = reinterpret_cast<uint8_t*>(write_position_) + PageSize();
+  const uint64_t end = std::atomic_ref(*write_position_).load(std::memory_order_acquire);
+  uint64_t position = std::atomic_ref(*read_position_).load(std::memory_order_relaxed);
   std::array<sctp::Datagram, ReceiveSpace::kSlots> datagrams;
   size_t count = 0;
-  for (; count < datagrams.size(); ++count) {
-    tpacket2_hdr* const header = slot(count);
-    if (!(std::atomic_ref(header->tp_status).load(std::memory_order_acquire) & TP_STATUS_USER)) break;
-    for (const size_t line : {0, 1, 2})
-      __builtin_prefetch(reinterpret_cast<char*>(slot(count + 4)) + line * kCacheLine);
-    const std::span frame(reinterpret_cast<uint8_t*>(header) + header->tp_net, header->tp_snaplen);
-    const size_t begin = sizeof(iphdr) + (udp ? sizeof(udphdr) : 0);
-    const size_t end = std::clamp<size_t>(wire::Load16(frame, offsetof(iphdr, tot_len)), begin, frame.size());
-    const std::span<uint8_t> packet = frame.subspan(begin, end - begin);
-    const bool omitted = !udp && (header->tp_status & TP_STATUS_CSUMNOTREADY) != 0;  // see OmittedChecksums
-    if (omitted && wire::LacksChecksum(packet)) wire::FillInChecksum(packet);
-    datagrams[count] = {{local_, *IpAddress::FromBytes(frame.subspan(offsetof(iphdr, saddr), 4)),
-                         udp ? wire::Load16(frame, sizeof(iphdr)) : uint16_t{0}, transport_},
-                        packet};
+  const RingEntry* entry = nullptr;
+  for (uint64_t fetched = position; position != end && count < datagrams.size(); ++count) {
+    for (; fetched < std::min(end, position + kRingReadAhead); fetched += kCacheLine) {
+      __builtin_prefetch(&entries[fetched & (size_ - 1)]);
+    }
+    uint8_t* const at = &entries[position & (size_ - 1)];
+    const uint32_t length = std::atomic_ref(*reinterpret_cast<uint32_t*>(at)).load(std::memory_order_acquire);
+    if (length & BPF_RINGBUF_BUSY_BIT) break;
+    position += BPF_RINGBUF_HDR_SZ + length;
+
+    entry = reinterpret_cast<const RingEntry*>(at + BPF_RINGBUF_HDR_SZ);
+    const sctp::Route route{AddressIn(entry->local), AddressIn(entry->remote), entry->remote_udp_port,
+                            entry->over_udp ? sctp::Transport::kUdp : sctp::Transport::kIp};
+    datagrams[count] = {route, {reinterpret_cast<const uint8_t*>(entry + 1), entry->size}};
+    if (!entry->over_udp && wire::LacksChecksum(datagrams[count].packet)) {
+      const std::span<uint8_t> copy = space.Keep(count, datagrams[count].packet);  // We may not write to the ring.
+      rings_.FillInChecksum(route.local, copy);
+      datagrams[count].packet = copy;
+    }
   }
-  if (count == 0) {
-    ClearError(descriptor());  // An interface that has been down leaves one, which would wake the loop for ever.
-    return 0;
-  }
+  if (!entry) return 0;
+  latest_arrival_ = Instant(Duration(entry->arrived_at)) + clock_offset_;
   handler(std::span(datagrams).first(count));
-  for (size_t i = 0; i < count; ++i)
-    std::atomic_ref(slot(i)->tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
-  next_ += count;
+  std::atomic_ref(*read_position_).store(position);
   return count;
+}
+
+absl::StatusOr<std::unique_ptr<PacketRings>> PacketRings::Load() {
+  libbpf_set_print(nullptr);
+  auto rings = std::make_unique<PacketRings>();
+  rings->object_ = {bpf_object__open_mem(kRingProgram.data(), kRingProgram.size(), nullptr), bpf_object__close};
+  if (!rings->object_ || bpf_object__load(rings->object_.get()) != 0) return SystemError("load the packet rings");
+  using enum PacketQueue;
+  for (const auto& [queue, name] :
+       {std::pair{kCookies, "cookies"}, {kHeartbeats, "heartbeats"}, {kEstablished, "established"}}) {
+    const bpf_map* const map = bpf_object__find_map_by_name(rings->object_.get(), name);
+    auto ring = PacketRing::Map(bpf_map__fd(map), bpf_map__max_entries(map), *rings);
+    if (!ring.ok()) return ring.status();
+    rings->rings_[static_cast<size_t>(queue)] = *std::move(ring);
+  }
+  return rings;
+}
+
+absl::Status PacketRings::Serve(int socket, sctp::Transport transport) const {
+  const char* const name = transport == sctp::Transport::kUdp ? "over_udp" : "over_ip";
+  const int program = bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name));
+  return SetOption(socket, SOL_SOCKET, SO_ATTACH_BPF, program) ? absl::OkStatus()
+                                                               : SystemError("attach the packet rings to a socket");
+}
+
+void PacketRings::AddWitness(const IpAddress& local, std::shared_ptr<OmittedChecksums> witness) {
+  const std::lock_guard lock(mutex_);
+  witnesses_[local] = std::move(witness);
+}
+
+void PacketRings::FillInChecksum(const IpAddress& local, std::span<uint8_t> packet) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = witnesses_.find(local); found != witnesses_.end()) found->second->FillIn(packet);
 }
 
 }  // namespace hitless::host

@@ -1,40 +1,59 @@
 #pragma once
 
-#include "host/packets/peer_socket.h"
+#include <absl/status/statusor.h>
 
-struct nft_ctx;
+#include <memory>
+
+#include "host/packets/omitted_checksums.h"
+#include "host/packets/packet_source.h"
+#include "host/system/clock.h"
+
+struct bpf_object;
 
 namespace hitless::host {
 
-// Takes the packets of established associations for one IPv4 address straight from the interface, into memory that is
-// shared with the kernel (AF_PACKET, TPACKET_V2). A rule of nftables then keeps them from the IP stack, so the
-// host's firewall never sees them.
-//
-// Everything else still comes through the sockets: handshakes, fragments, IP options, and frames too large for a slot.
-class ReceiveRing {
+class PacketRings;
+
+// The kernel's end of one ring is packet_ring.bpf.c. This end reads it with no system call.
+class PacketRing {
  public:
-  static absl::StatusOr<std::unique_ptr<ReceiveRing>> Open(const std::string& interface, const IpAddress& local,
-                                                           sctp::Transport transport, uint16_t udp_port);
-  ~ReceiveRing();
+  static absl::StatusOr<std::unique_ptr<PacketRing>> Map(int descriptor, size_t size, PacketRings& rings);
+  PacketRing(const PacketRing&) = delete;
+  ~PacketRing();
 
-  // To the interface that has the name now. The ring may be read meanwhile.
-  absl::Status Attach();
-
-  // Hands over up to ReceiveSpace::kSlots packets where they lie, and returns how many.
-  size_t Receive(const PacketHandler& handler);
-  int descriptor() const { return socket_.get(); }
+  PacketSource source();
 
  private:
-  ReceiveRing(const IpAddress& local, sctp::Transport transport) : local_(local), transport_(transport) {}
+  PacketRing(int descriptor, size_t size, PacketRings& rings) : descriptor_(descriptor), size_(size), rings_(rings) {}
 
-  const IpAddress local_;
-  const sctp::Transport transport_;
-  std::string interface_;
-  uint16_t udp_port_ = 0;
-  FileDescriptor socket_;
-  uint8_t* slots_ = nullptr;
-  size_t next_ = 0;
-  nft_ctx* rules_ = nullptr;  // Its table lasts as long as it does.
+  size_t Read(ReceiveSpace& space, const PacketHandler& handler);
+
+  const int descriptor_;
+  const size_t size_;
+  PacketRings& rings_;
+  const Duration clock_offset_ = MonotonicClockOffset();
+  uint64_t* read_position_ = nullptr;
+  uint64_t* write_position_ = nullptr;  // A page after it come the entries.
+  Instant latest_arrival_;
+};
+
+// Rings that the kernel shares with us, for all the peers' sockets together: one for each queue but that of the INITs.
+// A packet costs less than half as much this way, and still passes the host's firewall. It needs CAP_BPF.
+class PacketRings {
+ public:
+  static absl::StatusOr<std::unique_ptr<PacketRings>> Load();
+
+  // From now on the socket itself gets only INITs.
+  absl::Status Serve(int socket, sctp::Transport transport) const;
+  void AddWitness(const IpAddress& local, std::shared_ptr<OmittedChecksums> witness);
+  void FillInChecksum(const IpAddress& local, std::span<uint8_t> packet);
+  PacketSource source(PacketQueue queue) const { return rings_.at(static_cast<size_t>(queue))->source(); }
+
+ private:
+  std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_{nullptr, nullptr};
+  std::array<std::unique_ptr<PacketRing>, kPacketQueues.size()> rings_;
+  std::mutex mutex_;  // A reload may add a witness while another thread reads a ring.
+  absl::flat_hash_map<IpAddress, std::shared_ptr<OmittedChecksums>> witnesses_;
 };
 
 }  // namespace hitless::host

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "host/config/parts.h"
-#include "host/kernel/layout.h"
 #include "sctp/state/control.h"
 #include "wire/ip_fragments.h"
 
@@ -40,6 +39,7 @@ PeerNetwork::PeerNetwork(Pool& pool, EventLoop& loop, EventLog& log, BatchHandle
 
 absl::Status PeerNetwork::Open(const Config& config, bool also_bare_ip) {
   const sctp::Config& sctp = config.node.sctp;
+  if (sockets_.empty() && !rings_) LoadRings();
   absl::Status status;
   for (const Side side : kSides) {
     if (side != sctp.side && !config.node.pair.adoption) continue;
@@ -49,7 +49,7 @@ absl::Status PeerNetwork::Open(const Config& config, bool also_bare_ip) {
     }
   }
   status.Update(OpenUplinks(KernelPart(config)));
-  return status.ok() && config.packet_rings ? OpenRings(config) : status;
+  return status;
 }
 
 absl::Status PeerNetwork::OpenUplinks(const kernel::Config& config) {
@@ -64,92 +64,59 @@ absl::Status PeerNetwork::OpenUplinks(const kernel::Config& config) {
   return absl::OkStatus();
 }
 
-absl::Status PeerNetwork::OpenRings(const Config& config) {
-  for (const kernel::Layout& layout : kernel::LayOut(KernelPart(config))) {
-    std::vector<IpNetwork> networks = layout.service[0];
-    networks.insert(networks.end(), layout.service[1].begin(), layout.service[1].end());
-    for (const IpNetwork& network : networks) {
-      for (const auto transport : {sctp::Transport::kUdp, sctp::Transport::kIp}) {
-        const PeerSocket* const socket = Find(network.address, transport);
-        if (!socket || rings_.contains(socket) || network.address.family() != Family::kIpv4) continue;
-        if (auto status = OpenRings(*socket, layout.interface, config.ports.sctp_udp); !status.ok()) return status;
-      }
-    }
+void PeerNetwork::LoadRings() {
+  absl::StatusOr<std::unique_ptr<PacketRings>> rings = PacketRings::Load();
+  if (!rings.ok()) {
+    return log_.Write(Severity::kInfo, "no_packet_rings",
+                      "The peers' packets come through sockets, which takes more processor time. Rings need CAP_BPF: " +
+                          std::string(rings.status().message()) + ".");
+  }
+  rings_ = *std::move(rings);
+  for (const PacketQueue queue : std::span(kPacketQueues).subspan(1)) ReadFrom(rings_->source(queue), queue);
+}
+
+void PeerNetwork::FollowInterfaces() { std::ranges::for_each(uplinks_, &Uplink::FollowInterface); }
+
+absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
+  if (Find(local, transport)) return absl::OkStatus();
+  auto socket = PeerSocket::Open(local, transport, udp_port, sender_.queue_count(), log_, rings_.get());
+  if (!socket.ok()) return socket.status();
+  const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
+  for (const PacketQueue queue : opened.queues()) {
+    const bool has_errors = queue == PacketQueue::kInits && transport == sctp::Transport::kIp;
+    ReadFrom(opened.source(queue), queue, has_errors ? &opened : nullptr);
   }
   return absl::OkStatus();
 }
 
-// All or none, since a reload that fails leaves the gateway running.
-absl::Status PeerNetwork::OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port) {
-  Rings rings;
-  while (rings.send.size() < sender_.queue_count()) {
-    auto send = FrameSender::Open(interface, udp_port);
-    if (!send.ok()) return send.status();
-    rings.send.push_back(*std::move(send));
+void PeerNetwork::ReadFrom(PacketSource source, PacketQueue queue, const PeerSocket* with_errors) {
+  if (queue == PacketQueue::kInits || queue == PacketQueue::kCookies) {
+    handshake_watches_.emplace_back(loop_, source.descriptor, Urgency::kLoad,
+                                    std::bind_front(&PeerNetwork::ReceiveHandshakes, this, source, queue, with_errors));
+    return;
   }
-  auto receive = ReceiveRing::Open(interface, socket.local(), socket.transport(), udp_port);
-  if (!receive.ok()) return receive.status();
-  rings.receive = *std::move(receive);
-  ReceiveRing* const ring = rings_.emplace(&socket, std::move(rings)).first->second.receive.get();
-  AddIntake(
-      ring->descriptor(), [ring](ReceiveSpace&, const PacketHandler& handler) { return ring->Receive(handler); },
-      kBetweenReads);
-  return absl::OkStatus();
-}
-
-void PeerNetwork::FollowInterfaces() {
-  std::ranges::for_each(uplinks_, &Uplink::FollowInterface);
-  for (const auto& [socket, rings] : rings_) {
-    for (const auto& sender : rings.send) sender->FollowInterface();
-    if (const absl::Status status = rings.receive->Attach(); !status.ok()) {
-      log_.Write(Severity::kAlarm, "address_failed", std::string(status.message()));
-    }
-  }
-}
-
-Intake& PeerNetwork::AddIntake(int descriptor, Intake::Read read, Duration between_reads) {
-  Intake& intake = *intakes_.emplace_back(
-      std::make_unique<Intake>(descriptor, std::move(read), between_reads, loop_, space_, handler_));
+  const Duration between_reads = queue == PacketQueue::kHeartbeats ? kBetweenReadsOfHeartbeats : kBetweenReads;
+  Intake& intake =
+      *intakes_.emplace_back(std::make_unique<Intake>(std::move(source), between_reads, loop_, space_, handler_));
+  if (queue == PacketQueue::kHeartbeats) heartbeat_intakes_.push_back(&intake);
   readers_
       .emplace_back(pool_, kPatienceOfReading,
                     [this, &intake, between_reads] { return ReadForLoop(intake, between_reads); })
       .Wake();
-  return intake;
 }
 
-absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
-  if (Find(local, transport)) return absl::OkStatus();
-  absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, sender_.queue_count(), log_);
-  if (!socket.ok()) return socket.status();
-  const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
-  const auto add_intake = [&](PeerSocket::Queue queue, Duration between_reads) {
-    return &AddIntake(opened.descriptor(queue), std::bind_front(&PeerSocket::Receive, &opened, queue), between_reads);
-  };
-  add_intake(PeerSocket::Queue::kEstablished, kBetweenReads);
-  heartbeat_intakes_.push_back(add_intake(PeerSocket::Queue::kHeartbeats, kBetweenReadsOfHeartbeats));
-  for (const auto queue : {PeerSocket::Queue::kInits, PeerSocket::Queue::kCookies}) {
-    handshake_watches_.emplace_back(loop_, opened.descriptor(queue), Urgency::kLoad,
-                                    [this, &opened, queue] { ReceiveHandshakes(opened, queue); });
-  }
-  if (transport == sctp::Transport::kIp) {
-    error_watches_.emplace_back(loop_, opened.error_descriptor(), Urgency::kLoad,
-                                [this, &opened] { opened.ReceiveErrors(on_protocol_unreachable_); });
-  }
-  return absl::OkStatus();
-}
-
-void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue) {
-  const bool inits = queue == PeerSocket::Queue::kInits;
+void PeerNetwork::ReceiveHandshakes(const PacketSource& source, PacketQueue queue, const PeerSocket* with_errors) {
+  const bool inits = queue == PacketQueue::kInits;
   const bool rationed = pace_.rations_handshakes;
   Instant& served_at = served_at_[static_cast<size_t>(queue)];
   const Instant now = Now();
   if (rationed && now < served_at + node::Pace::kRationEvery) return;
   served_at = now;
+  if (with_errors) with_errors->ReceiveErrors(on_protocol_unreachable_);
   const int share = inits ? node::TurnShares::kInits : node::TurnShares::kCookies;
   size_t count = 0;
   do {
-    count =
-        socket.Receive(queue, space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); });
+    count = source.read(space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); });
   } while (count == ReceiveSpace::kSlots && !rationed && loop_.has_time(share));
 }
 
@@ -176,9 +143,7 @@ void PeerNetwork::SendAll(const sctp::SharedPackets& packets, uint32_t mark) {
 }
 
 OutgoingPacket PeerNetwork::BlankPacket(const PeerSocket& socket, unsigned queue, uint32_t mark) {
-  const auto rings = rings_.find(&socket);
-  FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
-  return {{}, socket.sender(queue), mark, frames, sender_.opening()};
+  return {{}, socket.sender(queue), mark, sender_.opening()};
 }
 
 const Uplink* PeerNetwork::UplinkToMate(const sctp::Route& route) const {
@@ -197,7 +162,7 @@ void PeerNetwork::SendWithHeaders(const PeerSocket& socket, const sctp::Datagram
   const sctp::Route bare{.local = route.local, .remote = way.routed_as, .transport = sctp::Transport::kIp};
   const uint16_t mtu = std::max(way.mtu, sctp::kMinPathMtu);
   for (const Bytes& fragment : wire::CutIntoFragments(envelope, datagram.packet, mtu)) {
-    sender_.Queue({{bare, fragment}, way.socket, mark, nullptr, sender_.opening()});
+    sender_.Queue({{bare, fragment}, way.socket, mark, sender_.opening()});
   }
 }
 

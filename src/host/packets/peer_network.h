@@ -5,17 +5,16 @@
 #include "host/config/config.h"
 #include "host/kernel/config.h"
 #include "host/loop/event_loop.h"
-#include "host/packets/frame_sender.h"
 #include "host/packets/intake.h"
-#include "host/packets/packet_ring.h"
 #include "host/packets/packet_sender.h"
+#include "host/packets/peer_socket.h"
 #include "host/packets/uplink.h"
 #include "host/system/secure_random.h"
 #include "node/load_controller.h"
 
 namespace hitless::host {
 
-// The peers' side of the gateway: a socket for each service address and transport, and with `packet_rings` a ring too.
+// The peers' side of the gateway: sockets for each service address and transport, and the rings that they share.
 class PeerNetwork {
  public:
   PeerNetwork(
@@ -56,14 +55,13 @@ class PeerNetwork {
   Instant OldestHelperRead() const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
-  absl::Status OpenRings(const Config& config);
-  absl::Status OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port);
-  Intake& AddIntake(int descriptor, Intake::Read read, Duration between_reads);
+  void LoadRings();
+  void ReadFrom(PacketSource source, PacketQueue queue, const PeerSocket* with_errors = nullptr);
   absl::Status OpenUplinks(const kernel::Config& config);
   OutgoingPacket BlankPacket(const PeerSocket& socket, unsigned queue, uint32_t mark);
   const Uplink* UplinkToMate(const sctp::Route& route) const;
   void SendWithHeaders(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark, const RawWay& way);
-  void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
+  void ReceiveHandshakes(const PacketSource& source, PacketQueue queue, const PeerSocket* with_errors);
 
   Pool& pool_;
   EventLoop& loop_;
@@ -72,20 +70,15 @@ class PeerNetwork {
   const std::function<void(const sctp::Datagram&)> on_protocol_unreachable_;
   ReceiveSpace space_;
   uint64_t received_ = 0;
-  std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
+  std::array<Instant, kPacketQueues.size()> served_at_{};
   std::deque<PeerSocket> sockets_;
   std::vector<Uplink> uplinks_;  // These two only on a routed site with adoption.
   std::vector<IpNetwork> mates_addresses_;
-  struct Rings {
-    std::unique_ptr<ReceiveRing> receive;
-    std::vector<std::unique_ptr<FrameSender>> send;  // by queue
-  };
-  absl::flat_hash_map<const PeerSocket*, Rings> rings_;
+  std::unique_ptr<PacketRings> rings_;  // null without the privilege
   std::vector<std::unique_ptr<Intake>> intakes_;
   std::vector<Intake*> heartbeat_intakes_;
   node::Pace pace_;
   std::deque<Watch> handshake_watches_;
-  std::deque<Watch> error_watches_;
   uint32_t last_fragmented_ = static_cast<uint32_t>(RandomNumber());  // its IP identification
   uint64_t marked_ = 0;                                               // so many packets had been queued
   Instant marked_at_;

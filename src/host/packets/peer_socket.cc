@@ -3,17 +3,16 @@
 #include <fmt/format.h>
 #include <linux/errqueue.h>
 #include <linux/filter.h>
+#include <linux/sockios.h>
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
+#include <sys/ioctl.h>
 
 #include "host/system/errors.h"
 #include "wire/packet.h"
 
 namespace hitless::host {
 namespace {
-
-// Not a power of two, or the heads of all packets would compete for the same few cache lines.
-constexpr size_t kSlotSize = 64 * kKiB + 448;
 
 constexpr int kReceiveBuffer = 16 * kMiB;
 constexpr int kHandshakeBuffer = 96 * kMiB;  // 150,000 INITs
@@ -42,7 +41,7 @@ bool PrepareToSend(int socket, Family family) {
   return GrowBuffer(socket, SO_SNDBUFFORCE, SO_SNDBUF, kSendBuffer);
 }
 
-using Verdicts = std::array<uint32_t, PeerSocket::kQueues.size()>;  // by the queue that a packet belongs in
+using Verdicts = std::array<uint32_t, kPacketQueues.size()>;  // by the queue that a packet belongs in
 
 // Attaches a classic BPF program, which needs no privilege, that looks at the type of the packet's first chunk.
 bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts) {
@@ -50,10 +49,10 @@ bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts)
   const auto if_type = [](wire::ChunkType type, uint8_t skip, uint8_t otherwise = 0) -> sock_filter {
     return BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(type), skip, otherwise);
   };
-  const auto choose = [&](PeerSocket::Queue queue) -> sock_filter {
+  const auto choose = [&](PacketQueue queue) -> sock_filter {
     return BPF_STMT(BPF_RET | BPF_K, verdicts[static_cast<size_t>(queue)]);
   };
-  using enum PeerSocket::Queue;
+  using enum PacketQueue;
   constexpr uint32_t kLengthAt = wire::CommonHeader::kSize + 2, kMostPadding = 3;
   auto code = std::to_array<sock_filter>({
       has_ip_header ? ip_header_size : zero,
@@ -96,33 +95,29 @@ std::span<uint8_t> AfterIpv4Header(std::span<uint8_t> packet) {
   return packet.empty() ? packet : packet.subspan(std::min<size_t>(packet.size(), (packet[0] & 0x0f) * 4));
 }
 
+// The kernel notes arrivals by a clock that may be set.
+Duration AgeOfLatestIn(int socket) {
+  constexpr Duration kOldestBelieved = 10s;
+  timespec stamp;
+  if (ioctl(socket, SIOCGSTAMPNS, &stamp) != 0) return 0s;
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - (stamp.tv_sec * 1s + stamp.tv_nsec * 1ns);
+  return std::clamp<Duration>(age, 0s, kOldestBelieved);
+}
+
 }  // namespace
 
-ReceiveSpace::ReceiveSpace() : bytes_(std::make_unique_for_overwrite<uint8_t[]>(kSlots * kSlotSize)) {
-  for (size_t i = 0; i < kSlots; ++i) {
-    slots_[i] = {&bytes_[i * kSlotSize], kSlotSize};
-    messages_[i].msg_hdr = {
-        .msg_name = senders_[i].raw(), .msg_namelen = sizeof(SocketAddress), .msg_iov = &slots_[i], .msg_iovlen = 1};
-  }
-}
-
-size_t ReceiveSpace::Fill(int socket) {
-  const auto filled = static_cast<size_t>(std::max(0, recvmmsg(socket, messages_.data(), kSlots, 0, nullptr)));
-  for (size_t i = 0; i < filled; ++i) messages_[i].msg_hdr.msg_namelen = sizeof(SocketAddress);
-  return filled;
-}
-
 absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
-                                            unsigned senders, EventLog& log) {
+                                            unsigned senders, EventLog& log, PacketRings* rings) {
   PeerSocket socket(local, transport, udp_port);
+  socket.queues_ = std::span(kPacketQueues).first(rings ? 1 : kPacketQueues.size());
   absl::Status status;
-  for (const Queue queue : kQueues) {
-    if (status.ok()) status = socket.Bind(queue, udp_port);
+  for (const PacketQueue queue : socket.queues_) {
+    if (status.ok()) status = socket.Bind(queue);
   }
-  if (status.ok()) status = socket.Sort();
-  while (status.ok() && socket.senders_.size() < senders) status = socket.AddSender(udp_port);
+  if (status.ok() && transport == sctp::Transport::kIp) status = socket.WatchChecksums(rings);
+  while (status.ok() && socket.senders_.size() < senders) status = socket.AddSender();
+  if (status.ok()) status = socket.Sort(rings);  // A port takes a sorter only once it is shared.
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
-  if (status.ok() && transport == sctp::Transport::kIp) status = socket.WatchChecksums();
   if (!status.ok()) return status;
 
   if (auto raw = BindSocket({local, 0}, SOCK_RAW, IPPROTO_RAW); raw.ok()) {
@@ -132,8 +127,8 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
 
   bool roomy = true;
   for (const FileDescriptor& sender : socket.senders_) roomy &= PrepareToSend(sender.get(), local.family());
-  for (const Queue queue : kQueues) {
-    const int size = queue == Queue::kInits || queue == Queue::kCookies ? kHandshakeBuffer : kReceiveBuffer;
+  for (const PacketQueue queue : socket.queues_) {
+    const int size = queue == PacketQueue::kInits || queue == PacketQueue::kCookies ? kHandshakeBuffer : kReceiveBuffer;
     roomy &= GrowBuffer(socket.descriptor(queue), SO_RCVBUFFORCE, SO_RCVBUF, size);
   }
   if (!roomy) {
@@ -145,30 +140,32 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   return socket;
 }
 
-absl::StatusOr<FileDescriptor> PeerSocket::NewSocket(uint16_t udp_port, bool shares_port) const {
-  if (transport_ == sctp::Transport::kUdp) return BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, shares_port);
+absl::StatusOr<FileDescriptor> PeerSocket::NewSocket(bool shares_port) const {
+  if (transport_ == sctp::Transport::kUdp) return BindSocket({local_, udp_port_}, SOCK_DGRAM, IPPROTO_UDP, shares_port);
   absl::StatusOr<FileDescriptor> socket = BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
   // Or it would get what is sent to any group of the host's, whatever it is bound to (RFC 9260, 8.4).
   if (socket.ok() && local_.family() == Family::kIpv6) SetOption(socket->get(), IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0);
   return socket;
 }
 
-absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {
+absl::Status PeerSocket::Bind(PacketQueue queue) {
   // The first shares the port only once it has it, so that it fails if another process is there already.
-  const bool shares = queue != Queue::kEstablished;
-  if (shares) SetOption(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
-  absl::StatusOr<FileDescriptor> socket = NewSocket(udp_port, shares);
+  const bool is_first = queue == kPacketQueues.front();
+  absl::StatusOr<FileDescriptor> socket = NewSocket(/*shares_port=*/!is_first);
+  if (socket.ok() && is_first) SetOption(socket->get(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (socket.ok()) sockets_[static_cast<size_t>(queue)] = std::move(*socket);
   return socket.status();
 }
 
 // Of UDP sockets, the program names the one that gets the packet. Raw sockets each get it, unless their program says 0.
-absl::Status PeerSocket::Sort() {
+absl::Status PeerSocket::Sort(const PacketRings* rings) {
+  const int first = descriptor(kPacketQueues.front());
+  if (absl::Status status = rings ? rings->Serve(first, transport_) : absl::OkStatus(); !status.ok()) return status;
   bool attached = true;
   if (transport_ == sctp::Transport::kUdp) {
-    attached = AttachSorter(descriptor(), SO_ATTACH_REUSEPORT_CBPF, false, {0, 1, 2, 3});
-  } else {
-    for (const Queue queue : kQueues) {
+    attached = AttachSorter(first, SO_ATTACH_REUSEPORT_CBPF, false, rings ? Verdicts{} : Verdicts{0, 1, 2, 3});
+  } else if (!rings) {
+    for (const PacketQueue queue : kPacketQueues) {
       Verdicts bytes_kept{};
       bytes_kept[static_cast<size_t>(queue)] = UINT32_MAX;
       attached &= AttachSorter(descriptor(queue), SO_ATTACH_FILTER, has_ip_header(), bytes_kept);
@@ -179,8 +176,8 @@ absl::Status PeerSocket::Sort() {
 
 // The sorter never names a UDP socket that came after the queues. The kernel copies each packet for every raw socket
 // before it asks that socket's filter, unless the socket is connected to another address than the packet's source.
-absl::Status PeerSocket::AddSender(uint16_t udp_port) {
-  absl::StatusOr<FileDescriptor> socket = NewSocket(udp_port, /*shares_port=*/true);
+absl::Status PeerSocket::AddSender() {
+  absl::StatusOr<FileDescriptor> socket = NewSocket(/*shares_port=*/true);
   if (!socket.ok()) return socket.status();
   const int sender = senders_.emplace_back(*std::move(socket)).get();
   if (transport_ == sctp::Transport::kUdp) return absl::OkStatus();
@@ -193,21 +190,19 @@ absl::Status PeerSocket::AddSender(uint16_t udp_port) {
 }
 
 // For Protocol Unreachable (RFC 9260, 10). And IPv6 routers do not fragment, so the kernel must learn of a narrow path
-// (RFC 8201), which for raw sockets it does only if one asks for errors. A socket apart asks, which takes no packets.
+// (RFC 8201), which for raw sockets it does only if one asks for errors.
 absl::Status PeerSocket::HeedIcmp() {
-  absl::StatusOr<FileDescriptor> socket = NewSocket(0, false);
-  if (!socket.ok()) return socket.status();
-  error_taker_ = std::move(*socket);
-  const bool asks = AttachSorter(error_taker_.get(), SO_ATTACH_FILTER, false, {}) &&
-                    (local_.family() == Family::kIpv4 ? SetOption(error_taker_.get(), IPPROTO_IP, IP_RECVERR, 1)
-                                                      : SetOption(error_taker_.get(), IPPROTO_IPV6, IPV6_RECVERR, 1));
+  const int socket = descriptor(PacketQueue::kInits);
+  const bool asks = local_.family() == Family::kIpv4 ? SetOption(socket, IPPROTO_IP, IP_RECVERR, 1)
+                                                     : SetOption(socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
   return asks ? absl::OkStatus() : SystemError("ask for the ICMP errors of " + local_.ToString());
 }
 
-absl::Status PeerSocket::WatchChecksums() {
+absl::Status PeerSocket::WatchChecksums(PacketRings* rings) {
   auto witness = OmittedChecksums::Watch(local_);
   if (!witness.ok()) return witness.status();
   omitted_checksums_ = *std::move(witness);
+  if (rings) rings->AddWitness(local_, omitted_checksums_);
   return absl::OkStatus();
 }
 
@@ -218,16 +213,21 @@ void PeerSocket::ReceiveErrors(const std::function<void(const sctp::Datagram&)>&
     SocketAddress destination;
     iovec content = {quoted.data(), quoted.size()};
     msghdr message = {destination.raw(), sizeof destination, &content, 1, control.data(), control.size()};
-    const ssize_t size = recvmsg(error_taker_.get(), &message, MSG_ERRQUEUE);
+    const ssize_t size = recvmsg(descriptor(PacketQueue::kInits), &message, MSG_ERRQUEUE);
     if (size < 0) break;
     if (!IsProtocolUnreachable(message)) continue;
     on_protocol_unreachable({{local_, destination.address(), 0, transport_}, ByteView(quoted).first(size)});
   }
   // An error for which the queue had no room is still noted here, and would wake the loop for ever.
-  ClearError(error_taker_.get());
+  ClearError(descriptor(PacketQueue::kInits));
 }
 
-size_t PeerSocket::Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const {
+PacketSource PeerSocket::source(PacketQueue queue) const {
+  return {descriptor(queue), std::bind_front(&PeerSocket::Receive, this, queue),
+          std::bind_front(AgeOfLatestIn, descriptor(queue))};
+}
+
+size_t PeerSocket::Receive(PacketQueue queue, ReceiveSpace& space, const PacketHandler& handler) const {
   const size_t filled = space.Fill(descriptor(queue));
   std::array<sctp::Datagram, ReceiveSpace::kSlots> datagrams;
   for (size_t slot = 0; slot < filled; ++slot) datagrams[slot] = Unwrap(space.sender(slot), space.content(slot));

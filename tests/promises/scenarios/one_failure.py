@@ -56,7 +56,7 @@ SCENARIOS = {
     "rings": Scenario(
         CORE + either("cut * all rx", "unplug * peers") + ["new_peer_mac; wait 4"],
         seconds=60,
-        process="packet_rings = true\nthreads = 4",
+        process="threads = 4",
         transport="ip",
         gap=(0.8, 1.2),
     ),

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+#include "host/system/socket.h"
+#include "sctp/types/datagram.h"
+
+namespace hitless::host {
+
+using PacketHandler = std::function<void(std::span<const sctp::Datagram>)>;
+
+// The kernel sorts the peers' packets into these. INITs and COOKIE ECHOs so survive an avalanche of peers that all
+// connect at once, and a flood of them crowds out no live association. Lone HEARTBEATs and their answers have a queue
+// too, so that they need not wake anybody.
+enum class PacketQueue { kInits, kCookies, kHeartbeats, kEstablished };
+inline constexpr std::array kPacketQueues = {PacketQueue::kInits, PacketQueue::kCookies, PacketQueue::kHeartbeats,
+                                             PacketQueue::kEstablished};
+
+// Room for the packets of one read, each of any size that IP can reassemble.
+class ReceiveSpace {
+ public:
+  static constexpr size_t kSlots = 32;
+
+  ReceiveSpace();
+
+  // These return how many slots were filled, and the copy.
+  size_t Fill(int socket);
+  std::span<uint8_t> Keep(size_t slot, ByteView packet);
+
+  std::span<uint8_t> content(size_t slot) {
+    return {static_cast<uint8_t*>(slots_[slot].iov_base), messages_[slot].msg_len};
+  }
+  const SocketAddress& sender(size_t slot) const { return senders_[slot]; }
+
+ private:
+  std::unique_ptr<uint8_t[]> bytes_;
+  std::array<iovec, kSlots> slots_;
+  std::array<SocketAddress, kSlots> senders_;
+  std::array<mmsghdr, kSlots> messages_;
+};
+
+// A queue in the kernel: a socket or a ring. It is for one thread at a time.
+struct PacketSource {
+  int descriptor = -1;  // readable while packets wait
+  // Hands over up to ReceiveSpace::kSlots packets, which last for that call, and returns how many.
+  std::function<size_t(ReceiveSpace&, const PacketHandler&)> read;
+  // How long ago the packet arrived that was read last.
+  std::function<Duration()> age_of_latest;
+};
+
+}  // namespace hitless::host

@@ -1,15 +1,15 @@
 #!/usr/bin/python3
 """Shows where the milliseconds of each change of primary went, in a run that the drill has kept with `--keep`.
 
-    tools/timeline.py RUN [FAULT...]
+    tools/timeline.py [--step MS] [--rows N] RUN [FAULT...]
 
 For each fault it prints when the successor took its role and sent its first DATA, and the way of the message that waited
-longest in each direction. For the faults that are named, counting from 0, it adds a row for each millisecond. Times are
+longest in each direction. For the faults that are named, counting from 0, it adds a row for each step. Times are
 in milliseconds from the fault, or in a switchover from the moment at which the primary stopped serving.
 """
 
+import argparse
 import json
-import sys
 from datetime import datetime
 from pathlib import Path
 
@@ -53,11 +53,11 @@ def way_of_slowest(messages, chunks, zero):
     return f"{arrived - due:.1f} (due {due:.1f} sent {sent} had {arrived:.1f})"
 
 
-def print_rows(zero, ours, theirs, inbound, outbound):
+def print_rows(zero, ours, theirs, inbound, outbound, step, rows):
     print("  ms | successor: packets DATA SACK | peers: packets DATA | delivered in, oldest | out, oldest")
-    for row in range(-2, 70):
+    for row in range(-2 * step, rows * step, step):
         sent, heard, *had = (
-            between(each, zero + row * MS, zero + (row + 1) * MS) for each in (ours, theirs, inbound, outbound)
+            between(each, zero + row * MS, zero + (row + step) * MS) for each in (ours, theirs, inbound, outbound)
         )
         counts = [sent["kind"] == FIRST_CHUNK, sent["type"] == DATA, sent["type"] == SACK]
         counts += [heard["kind"] == FIRST_CHUNK, heard["type"] == DATA]
@@ -65,7 +65,7 @@ def print_rows(zero, ours, theirs, inbound, outbound):
         print(f"{row:4} | " + "{:5} {:5} {:5} | {:5} {:5} | ".format(*map(np.sum, counts)) + " | ".join(ages))
 
 
-def main(run, in_detail):
+def main(run, in_detail, step, rows):
     manifest = json.loads((run / "manifest.json").read_text())
     sightings = np.fromfile(run / "capture.bin", SIGHTING)
     everything = sightings[np.isin(sightings["kind"], (FIRST_CHUNK, NEXT_CHUNK))]
@@ -84,10 +84,14 @@ def main(run, in_detail):
             f" | in {way_of_slowest(inbound, theirs, zero)} | out {way_of_slowest(outbound, ours, zero)}"
         )
         if number in in_detail:
-            print_rows(zero, ours, theirs, inbound, outbound)
+            print_rows(zero, ours, theirs, inbound, outbound, step, rows)
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2:
-        sys.exit(__doc__)
-    main(Path(sys.argv[1]), set(map(int, sys.argv[2:])))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("run", type=Path)
+    parser.add_argument("faults", type=int, nargs="*")
+    parser.add_argument("--step", type=int, default=1, metavar="MS")
+    parser.add_argument("--rows", type=int, default=70)
+    options = parser.parse_args()
+    main(options.run, options.faults, options.step, options.rows)

@@ -3,6 +3,7 @@
 #include "node/local_log.h"
 #include "node/mate_feed.h"
 #include "node/standby.h"
+#include "replication/gathering.h"
 
 namespace hitless::node {
 
@@ -32,7 +33,7 @@ class Durability {
   void OnMatesDisk(const link::OnDisk& report);
   // Before the turn's index is fixed, since it may add to the log.
   void MatchWalToRules();
-  // Hands the turn's facts to the mate and the WAL. Returns when the grace runs out.
+  // Hands the facts so far to the mate and the WAL, unless more are to join them. Returns when to be called again.
   Instant EndTurn();
   void TellMateOfDisk();
   // In place of EndTurn, after the mate has had the last facts. Returns what it has not confirmed.
@@ -91,6 +92,7 @@ class Durability {
   bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
   bool was_waived_ = false;                         // likewise
 
+  replication::Gathering gathering_{context_.config.sync_interval};
   replication::LogIndex on_disks_;  // with the grace
   std::deque<Lead> leads_;
   std::deque<Unsynced> unsynced_;

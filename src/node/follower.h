@@ -61,8 +61,9 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   bool wants_turn() const {
     return urgent_ || (snapshot_ && !paused_until_ && !awaits_holdings() && feed_.snapshot_allowance() > 0);
   }
-  // These three include the facts of this turn, which the feed may have yet to be given.
-  size_t backlog() const { return feed_.backlog() + feed_.open().size() + log_.encoded_.size(); }
+  // These four include the facts of this turn, which the feed may have yet to be given.
+  size_t backlog() const { return feed_.backlog() + unsealed(); }
+  size_t unsealed() const { return feed_.open().size() + log_.encoded_.size(); }
   const SharedBytes& Unsealed() const;
   Unreplicated Unacknowledged() const;
   replication::Feed& feed() { return feed_; }

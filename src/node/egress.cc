@@ -49,18 +49,17 @@ void Egress::Transmit(sctp::Datagram datagram) {
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
   const bool is_adopted = context_.steering.Holds(Other(context_.config.pair.side)) && !MateServes();
   if (IsOwn(packets->local) || is_adopted) return context_.environment.SendPackets(packets);
-  for (const sctp::Datagram& datagram : packets->datagrams) sctp::PrefetchPacket(datagram);
-  if (MateServes() && !IsMateCutOff() && mate_->HasRoomForPackets() && OfferToMate(*packets)) return;
+  if (OfferToMate(packets)) return;
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
 }
 
 // After a rejoin, every peer that has had no timeout still writes to the mate's address.
-bool Egress::OfferToMate(const sctp::PacketList& packets) {
-  emits_.clear();
-  for (const sctp::Datagram& datagram : packets.datagrams) AppendRecord(emits_, link::Emit{epoch_, datagram});
-  if (!context_.link.OfferAll(mate_->session()->connection, emits_)) return false;
-  context_.counters.packets_sent_through_mate += packets.datagrams.size();
-  mate_->back_pressure().OnPacketSent(emits_.size());
+bool Egress::OfferToMate(const sctp::SharedPackets& packets) {
+  if (context_.mate.format() < FormatLevel::k3_0 || !MateServes() || IsMateCutOff()) return false;
+  if (!mate_->HasRoomForPackets() || !context_.link.OfferEmits(mate_->session()->connection, epoch_, packets))
+    return false;
+  context_.counters.packets_sent_through_mate += packets->datagrams.size();
+  mate_->back_pressure().OnPacketSent(packets->size);
   return true;
 }
 

@@ -33,12 +33,11 @@ class Egress {
   };
 
   void Send(Samples samples);
-  bool OfferToMate(const sctp::PacketList& packets);
+  bool OfferToMate(const sctp::SharedPackets& packets);
 
   Context& context_;
   const Epoch epoch_;
   std::optional<MateFeed>& mate_;
-  ByteBuffer emits_;
   std::deque<Samples> last_samples_;
 };
 

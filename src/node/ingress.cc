@@ -133,6 +133,18 @@ void Ingress::OnRelayed(const link::Relay& relay) {
   if (++relayed_count_ == sctp::kLookAhead) ReceiveRelayed();
 }
 
+void Ingress::OnRelayed(const link::Relays& relays) {
+  const bool are_alike = engine_.deals() && !context_.mate.stutters() && !context_.steering.shadows();
+  if (are_alike && relays.datagrams.size() <= sctp::SortedPackets::kMostPackets) {
+    size_t room = 0;
+    for (const sctp::Datagram& datagram : relays.datagrams) room += datagram.packet.size();
+    auto packets = std::make_unique<sctp::SortedPackets>(room);
+    for (const sctp::Datagram& datagram : relays.datagrams) packets->Add(datagram, sctp::Arrival::kRelayed);
+    if (packets->unusual() == 0 && TakesBatch(*packets)) return OnBatch(std::move(packets));
+  }
+  for (const sctp::Datagram& datagram : relays.datagrams) OnRelayed(link::Relay{datagram});
+}
+
 bool Ingress::HasOtherWay(const sctp::Datagram& relayed) const {
   const sctp::Tcb* const tcb = sctp::AddresseeOf(store_, relayed);
   return tcb && tcb->steering.HasReached(context_.config.pair.side) &&

@@ -33,6 +33,7 @@ class Ingress {
 
   void OnPacket(const sctp::Datagram& datagram);
   void OnRelayed(const link::Relay& relay);
+  void OnRelayed(const link::Relays& relays);
   // Whether the batch may go to OnBatch. Otherwise each of its packets must go to OnPacket.
   bool TakesBatch(const sctp::SortedPackets& packets) const;
   void OnBatch(std::unique_ptr<sctp::SortedPackets> packets);

@@ -109,9 +109,24 @@ struct OnDisk {
   }
 };
 
+// From FormatLevel::k3_0 on, these two take the place of many Relay or Emit. The first has only plain DATA and SACKs.
+struct Relays {
+  static constexpr uint8_t kType = 12;
+  std::vector<sctp::Datagram> datagrams;
+  static void Fields(auto& self, auto&& visit) { visit(self.datagrams); }
+};
+
+struct Emits {
+  static constexpr uint8_t kType = 13;
+  Epoch epoch;
+  std::vector<sctp::Datagram> datagrams;  // as in a sctp::PacketList
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.datagrams); }
+};
+
 // Types 9 and 10 are no longer used.
-using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk>;
-inline constexpr uint8_t kLastType = OnDisk::kType;
+using Message =
+    std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk, Relays, Emits>;
+inline constexpr uint8_t kLastType = Emits::kType;
 
 }  // namespace link
 
@@ -151,12 +166,15 @@ class Link {
   void SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& batch);
   // For packets, which may be lost: returns false, rather than queue one where it would hold up the log.
   bool Offer(ConnectionId id, const link::Message& message);
-  // The same for many that are encoded already, which costs hardly more.
-  bool OfferAll(ConnectionId id, ByteView messages);
+  // The same for messages that are encoded already, and for link::Emits, which the connection's thread encodes.
+  bool OfferAll(ConnectionId id, const SharedBytes& messages);
+  bool OfferEmits(ConnectionId id, Epoch epoch, sctp::SharedPackets packets);
   void Close(ConnectionId id);
   void CloseAllBut(const std::optional<Session>& kept);
 
  private:
+  bool HasRoom(ConnectionId id) const;
+
   Environment& environment_;
   std::map<ConnectionId, std::shared_ptr<RecordStream>> streams_;
   Bytes encoded_;

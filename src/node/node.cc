@@ -71,7 +71,7 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
 
 bool Node::OnPackets(Instant now, std::unique_ptr<sctp::SortedPackets> packets) {
   context_.watch.Advance(now);
-  if (!primary() || !primary()->ingress().TakesBatch(*packets) || self_test_.may_drive_away()) {
+  if (!(standby() || (primary() && primary()->ingress().TakesBatch(*packets))) || self_test_.may_drive_away()) {
     for (std::span rest = packets->datagrams(); !rest.empty();
          rest = rest.subspan(std::min(rest.size(), sctp::kLookAhead)))
       OnPackets(now, rest.first(std::min(rest.size(), sctp::kLookAhead)));
@@ -80,7 +80,7 @@ bool Node::OnPackets(Instant now, std::unique_ptr<sctp::SortedPackets> packets) 
   sctp::SortedPackets::ForEach(packets->unusual(), [&](size_t index) {
     if (self_test_.Takes(replica_->associations, packets->datagrams()[index])) packets->Drop(index);
   });
-  primary()->ingress().OnBatch(std::move(packets));
+  primary() ? primary()->ingress().OnBatch(std::move(packets)) : standby()->OnBatch(std::move(packets));
   return true;
 }
 

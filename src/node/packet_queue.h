@@ -22,12 +22,6 @@ class PacketQueue {
     return Push({awake, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())});
   }
 
-  void MoveFrontTo(PacketQueue& other) {
-    bytes_ -= Cost(entries_.front());
-    other.Push(std::move(entries_.front()));
-    entries_.pop_front();
-  }
-
   void Pop() {
     bytes_ -= Cost(entries_.front());
     entries_.pop_front();

@@ -95,6 +95,10 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
     ingress_->OnRelayed(*relay);
     return true;
   }
+  if (const auto* relays = std::get_if<link::Relays>(&message)) {
+    ingress_->OnRelayed(*relays);
+    return true;
+  }
   if (const auto* holdings = std::get_if<link::Holdings>(&message)) {
     mate_->OnHoldings(*holdings);
     return true;

@@ -14,6 +14,9 @@ using pair::Network;
 
 // A packet that reached us this long before the primary last said that it keeps up is taken to be in the log.
 constexpr Duration kTailMargin = 40ms;
+// The tail is compared with the log once its packets are so old, and in portions that are worth a fork.
+constexpr Duration kSiftAfter = kTailMargin / 2;
+constexpr Duration kSiftEvery = 2ms;
 constexpr Duration kLongestTail = kPromisedStall;  // as long as a peer might wait
 // Of a primary that keeps up. If it is further behind, a takeover only takes longer.
 constexpr Duration kUsualLag = 5ms;
@@ -22,7 +25,6 @@ constexpr Duration kReadingSkew = 1ms;
 
 // So that one stranger takes no more than about 25 Mbit/s of the link.
 constexpr Duration kStrangersByte = 30ns;
-constexpr size_t kRelayedAtOnce = 16 * kKiB;  // Each write takes a lock that the link's thread shares.
 constexpr int kMissedPerTurn = 256;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionTimeout = 1s;
@@ -43,10 +45,12 @@ Standby::Standby(Context& context, LocalLog& local, std::optional<Session> sessi
       link_failed_at_(context.watch.awake()),
       earlier_(earlier),
       empty_(context.membership.role() == pair::Role::kCatchingUp),
-      shares_(replica_.associations, context.counters, context.environment,
-              [this](const sctp::Datagram& datagram, sctp::Arrival arrival) {
-                return Take(datagram, /*kept=*/arrival == sctp::Arrival::kReplayed);
-              }) {}
+      shares_(
+          replica_.associations, context.counters, context.environment,
+          [this](const sctp::Datagram& datagram, sctp::Arrival arrival) {
+            return Take(datagram, /*kept=*/arrival == sctp::Arrival::kReplayed);
+          },
+          static_cast<int>(context.config.shards)) {}
 
 // A peer's packet is kept at once, since a successor sorts them by sender again. A stranger's only if it gets its turn.
 void Standby::OnPacket(const sctp::Datagram& datagram) {
@@ -69,6 +73,41 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
   if (NeedsRelay(datagram)) return shares_.Offer(context_.watch.now(), datagram, sctp::Arrival::kDirect);
   // The primary has this one too. If it waited out an avalanche here, a successor would answer it seconds late.
   shares_.OfferOnce(context_.watch.now(), datagram, sctp::Arrival::kDirect);
+}
+
+void Standby::OnBatch(std::unique_ptr<sctp::SortedPackets> packets) {
+  const sctp::SortedPackets::Set all = packets->OfShard(0, 1);
+  arrived_.push_back({context_.watch.awake(), std::move(packets), all});
+}
+
+// The fork takes the routine packets, if this is a routine moment. The others follow them one by one.
+void Standby::TakeBatches() {
+  const AwakeTime awake = context_.watch.awake();
+  const bool is_routine =
+      linked() && context_.mate.format() >= FormatLevel::k3_0 && !context_.ReadsWhatWaited() && !MayDriveAway();
+  const size_t due =
+      awake >= sifted_at_ + kSiftEvery ? tail_.BatchesBefore(awake - kSiftAfter - context_.mate.distance()) : 0;
+  if (due > 0) sifted_at_ = awake;
+  const auto needs_relay = [this](const sctp::Datagram& datagram) { return NeedsRelay(datagram); };
+  for (RelayFork::Task& task :
+       fork_.Run(std::span(arrived_).first(is_routine ? arrived_.size() : 0), needs_relay, tail_, due)) {
+    if (task.relayed > 0) relayed_at_ = awake;
+    Append(relays_, task.relays.Take());
+    relay_count_ += std::exchange(task.relayed, 0);
+    for (const auto& [debtor, work] : std::exchange(task.debts, {})) {
+      debtor->unpaid_work += work;
+      shares_.Collect(context_.watch.now(), debtor);
+    }
+  }
+  for (Tail::Batch& batch : std::exchange(arrived_, {})) {
+    if (!is_routine) batch.kept = 0;
+    if (batch.kept != 0) context_.peers.OnPacket();
+    const sctp::SortedPackets& packets = *batch.packets;
+    const sctp::SortedPackets::Set left = packets.OfShard(0, 1) & ~batch.kept;
+    batch.arrived_at = awake;
+    tail_.Keep(std::move(batch));
+    sctp::SortedPackets::ForEach(left, [&](size_t index) { OnPacket(packets.datagrams()[index]); });
+  }
 }
 
 bool Standby::IsToUs(const sctp::Datagram& datagram) const {
@@ -95,10 +134,14 @@ bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
 // A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does
 // not. So a machine that half works plays dead, to those who have the primary's address to turn to. With adoption it
 // has its address only for a trial, in which the verdict may be stale.
-bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
-  if (context_.steering.both_adopt()) return false;
+bool Standby::MayDriveAway() const {
   const Side self = context_.config.pair.side;
-  if (!context_.verdict.Fails(self, pair::Check::kLoss) || !context_.verdict.ReachesAllPeers(Other(self))) return false;
+  return !context_.steering.both_adopt() && context_.verdict.Fails(self, pair::Check::kLoss) &&
+         context_.verdict.ReachesAllPeers(Other(self));
+}
+
+bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
+  if (!MayDriveAway()) return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
   return tcb && tcb->steering.HasReached(Other(context_.config.pair.side));
 }
@@ -128,14 +171,14 @@ void Standby::Relay(const sctp::Datagram& datagram, bool answered) {
   AppendRecord(relays_, link::Relay{datagram, answered});
   ++relay_count_;
   relayed_at_ = context_.watch.awake();
-  if (!context_.load.pace().heavy || relays_.size() >= kRelayedAtOnce) SendRelays();
+  if (!context_.load.pace().heavy) SendRelays();
 }
 
 void Standby::SendRelays() {
   if (relays_.empty()) return;
   const bool relayed = linked() && context_.link.OfferAll(session_->connection, relays_);
   (relayed ? context_.counters.packets_relayed : context_.counters.packets_shed) += std::exchange(relay_count_, 0);
-  relays_.clear();
+  relays_.Pop(relays_.size());
 }
 
 // The packet has passed the primary's gate, and must still pass our fence.
@@ -147,9 +190,27 @@ void Standby::Forward(const link::Emit& emit) {
   if (context_.steering.shadows()) overhearing_.OnForwarded(context_.watch.now(), datagram);
 }
 
+void Standby::Forward(const link::Emits& emits) {
+  if (emits.epoch != term_.epoch || handed_over_ || emits.datagrams.empty()) return;
+  const auto list = std::make_shared<sctp::PacketList>();
+  list->local = emits.datagrams.front().route.local;
+  list->transport = emits.datagrams.front().route.transport;
+  list->datagrams.reserve(emits.datagrams.size());
+  list->peer_queues.reserve(emits.datagrams.size());
+  const bool shadowing = context_.steering.shadows();
+  for (sctp::Datagram datagram : emits.datagrams) {
+    uint8_t* const copy = Extend(forwarded_, datagram.packet.size());
+    datagram.packet = {copy, std::copy(datagram.packet.begin(), datagram.packet.end(), copy)};
+    datagram.hop_limit = HopLimitOfForwarded(emits.epoch);
+    list->Add(datagram);
+    if (shadowing) overhearing_.OnForwarded(context_.watch.now(), datagram);
+  }
+  list->bytes = forwarded_.Take();
+  context_.environment.SendPackets(list);
+}
+
 void Standby::TrimTail() {
   const AwakeTime awake = context_.watch.awake();
-  tail_.Sift(awake - UsualLag());
   if (!linked() || !context_.mate.node_status().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
   const bool shadowing = context_.steering.shadows();
   tail_.Expire(awake - context_.mate.silence() - kTailMargin, [&](const sctp::Datagram& datagram) {
@@ -189,6 +250,8 @@ void Standby::MissRelayed() {
 }
 
 PacketQueue Standby::TakeMissed() {
+  for (const Tail::Batch& batch : std::exchange(arrived_, {}))
+    batch.ForEach([this](const sctp::Datagram& datagram) { KeepUntilLinked(context_, datagram, missed_); });
   MissRelayed();
   return std::exchange(missed_, {});
 }
@@ -255,6 +318,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
                  [&](const link::Facts& batch) { sound = Apply(batch); },
                  [&](const link::OnDisk& report) { disk_.OnReport(report); },
                  [&](const link::Emit& emit) { Forward(emit); },
+                 [&](const link::Emits& emits) { Forward(emits); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
                    if (sound) context_.membership.OnHandedOver(hand_over.reading);
@@ -267,6 +331,9 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
                  },
                  // Around a switchover the mate may already, or still, be speaking as a follower.
                  [&](const link::Relay& relay) { Keep(relay.datagram); },
+                 [&](const link::Relays& relays) {
+                   for (const sctp::Datagram& datagram : relays.datagrams) Keep(datagram);
+                 },
                  [&](const link::Acknowledgement&) {},
                  [&](const link::Hello&) { sound = false; },
                  [&](const link::Holdings&) { sound = false; },
@@ -297,6 +364,7 @@ bool Standby::Apply(const link::Facts& batch) {
 
 Instant Standby::EndTurn() {
   HITLESS_RULE(FollowerAcknowledgesOnlyItsEpoch, term_.epoch == context_.membership.term().epoch);
+  TakeBatches();
   while (shares_.ServeOne(context_.watch.now())) continue;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
   SendRelays();
@@ -379,6 +447,7 @@ void Standby::HangUp() {
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
+  for (Tail::Batch& batch : std::exchange(arrived_, {})) tail_.Keep(std::move(batch));
   disk_.EndTurn();  // The last batches belong to the epoch that ends.
   const AwakeTime awake = context_.watch.awake();
   const AwakeTime log_ended_at = std::min(last_batches_.ended_at(), awake) + kReadingSkew;

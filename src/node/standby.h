@@ -7,8 +7,8 @@
 #include "node/last_batches.h"
 #include "node/overhearing.h"
 #include "node/packet_queue.h"
+#include "node/relay_fork.h"
 #include "node/replica.h"
-#include "node/tail.h"
 
 namespace hitless::node {
 
@@ -23,6 +23,7 @@ class Standby {
   Standby(const Standby&) = delete;
 
   void OnPacket(const sctp::Datagram& datagram);
+  void OnBatch(std::unique_ptr<sctp::SortedPackets> packets);
   void OnLinkOpened(ConnectionId id);
   void OnLinkClosed(ConnectionId id);
   // Returns false for a message that breaks the protocol.
@@ -58,6 +59,8 @@ class Standby {
  private:
   bool Apply(const link::Facts& batch);
   void Acknowledge();
+  void TakeBatches();
+  bool MayDriveAway() const;
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
   bool MayAnswer(const sctp::Datagram& datagram) const;
@@ -69,6 +72,7 @@ class Standby {
   void Relay(const sctp::Datagram& datagram, bool answered);
   void SendRelays();
   void Forward(const link::Emit& emit);
+  void Forward(const link::Emits& emits);
   void TrimTail();
   // Returns whether there are more to relay at once.
   bool RelayMissed();
@@ -124,14 +128,18 @@ class Standby {
   LastBatches last_batches_;
 
   Tail tail_{replica_.associations};
+  std::vector<Tail::Batch> arrived_;  // in this turn
+  RelayFork fork_{context_, replica_.associations};
+  AwakeTime sifted_at_ = kLongAgoAwake;
   PacketQueue missed_;        // DATA that came while the link was down, or that left the tail before the log had it
   bool owes_missed_ = false;  // The link has failed since they were last relayed.
   AwakeTime relayed_at_ = kLongAgoAwake;
   Overhearing overhearing_;
   FairQueue shares_;
   Bytes answer_;
-  ByteBuffer relays_;  // of this turn
+  SharedBytes relays_;  // of this turn
   size_t relay_count_ = 0;
+  SharedBytes forwarded_;  // only its room
 };
 
 }  // namespace hitless::node

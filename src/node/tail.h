@@ -2,6 +2,7 @@
 
 #include "node/packet_queue.h"
 #include "sctp/standby.h"
+#include "sctp/types/sorted_packets.h"
 
 namespace hitless::node {
 
@@ -11,17 +12,27 @@ namespace hitless::node {
 // must replay. Each of the others would also draw a SACK ahead of the packets that matter.
 class Tail {
  public:
+  // Some of the packets that were read together.
+  struct Batch {
+    AwakeTime arrived_at;
+    std::unique_ptr<sctp::SortedPackets> packets;
+    sctp::SortedPackets::Set kept = 0;
+
+    void ForEach(auto&& visit) const {
+      sctp::SortedPackets::ForEach(kept, [&](size_t index) { visit(packets->datagrams()[index]); });
+    }
+  };
+
   explicit Tail(const sctp::Store& store) : store_(store) {}
 
-  void Keep(AwakeTime awake, const sctp::Datagram& datagram) { fresh_.Push(awake, datagram, sctp::Arrival::kReplayed); }
+  void Keep(Batch batch) { fresh_.push_back(std::move(batch)); }
+  void Keep(AwakeTime awake, const sctp::Datagram& datagram);
 
-  // Compares those that arrived before `time` with the store, once.
-  void Sift(AwakeTime time) {
-    for (size_t count = 0; !fresh_.empty() && fresh_.front().arrived_at < time; ++count) {
-      if (count % sctp::kLookAhead == 0) sctp::Expect(store_, fresh_.Upcoming());
-      IsLogged(fresh_.front()) ? fresh_.Pop() : fresh_.MoveFrontTo(unlogged_);
-    }
-  }
+  // They are compared with the store once, in three steps. The second is for the tasks of a fork.
+  size_t BatchesBefore(AwakeTime time) const;
+  void Sift(size_t number);
+  void EndSifting(size_t batches);
+  size_t PacketsIn(size_t batches) const;  // in the first so many
 
   // Of those that have been sifted.
   void Expire(AwakeTime time, auto&& on_expired) {
@@ -31,31 +42,22 @@ class Tail {
   }
 
   void ForEachUntil(AwakeTime time, auto&& visit) const {
-    for (const PacketQueue* queue : {&unlogged_, &fresh_}) {
-      for (const PacketQueue::Entry& entry : *queue) {
-        if (entry.arrived_at > time) return;
-        visit(sctp::Datagram{entry.route, entry.packet});
-      }
+    for (const PacketQueue::Entry& entry : unlogged_) {
+      if (entry.arrived_at <= time) visit(sctp::Datagram{entry.route, entry.packet});
+    }
+    for (const Batch& batch : fresh_) {
+      if (batch.arrived_at <= time) batch.ForEach(visit);
     }
   }
 
   // What a successor must replay. A packet that arrived after `log_ended_at` cannot be in the log. A heartbeat leaves
   // no fact, but those before `answered_until` have had their answer, and a second would pass for a long round trip.
-  PacketQueue Take(AwakeTime log_ended_at, AwakeTime answered_until) {
-    while (!fresh_.empty()) fresh_.MoveFrontTo(unlogged_);
-    unlogged_.DropIf([&](const PacketQueue::Entry& entry) {
-      return (entry.arrived_at < answered_until && sctp::IsLoneHeartbeat({entry.route, entry.packet})) ||
-             (entry.arrived_at <= log_ended_at && IsLogged(entry));
-    });
-    return std::move(unlogged_);
-  }
+  PacketQueue Take(AwakeTime log_ended_at, AwakeTime answered_until);
 
  private:
-  bool IsLogged(const PacketQueue::Entry& entry) const { return sctp::IsStale(store_, {entry.route, entry.packet}); }
-
   const sctp::Store& store_;
-  PacketQueue unlogged_;  // when they were sifted
-  PacketQueue fresh_;     // all later than those
+  PacketQueue unlogged_;     // when they were sifted
+  std::deque<Batch> fresh_;  // all later than those
 };
 
 }  // namespace hitless::node

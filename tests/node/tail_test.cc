@@ -14,6 +14,11 @@ class Overheard : public ::testing::Test {
   void Hear(uint32_t tsn, Duration at) {
     tail.Keep(AwakeTime(at), {peer.route, peer.Build(peer.gateway_tag, peer.Data(tsn, "x"))});
   }
+  void Sift(AwakeTime time) {
+    const size_t due = tail.BatchesBefore(time);
+    for (size_t batch = 0; batch < due; ++batch) tail.Sift(batch);
+    tail.EndSifting(due);
+  }
   void Log(uint32_t tsn) { peer.Send(peer.Data(tsn, "x")); }
 
   sctp::testing::Gateway gateway{sctp::testing::ListeningConfig()};
@@ -24,7 +29,7 @@ class Overheard : public ::testing::Test {
 TEST_F(Overheard, SuccessorGetsOnlyWhatTheLogLacksInTheOrderOfArrival) {
   for (const uint32_t tsn : {1, 2, 3, 4, 5}) Hear(tsn, tsn * 1ms);
   Log(1);
-  tail.Sift(AwakeTime(4ms));
+  Sift(AwakeTime(4ms));
   Log(3);  // late, after it was sifted
   Log(4);
   PacketQueue replay = tail.Take(AwakeTime(5ms), kLongAgoAwake);
@@ -45,7 +50,7 @@ TEST_F(Overheard, HeartbeatIsReplayedOnlyIfThePrimaryMayNotHaveAnsweredIt) {
 TEST_F(Overheard, OnlyWhatTheLogLackedIsLeftToExpire) {
   for (const uint32_t tsn : {1, 2}) Hear(tsn, tsn * 1ms);
   Log(2);
-  tail.Sift(AwakeTime(1s));
+  Sift(AwakeTime(1s));
   int expired = 0;
   tail.Expire(AwakeTime(1s), [&](const sctp::Datagram&) { ++expired; });
   EXPECT_EQ(expired, 1);

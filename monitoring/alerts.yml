@@ -224,6 +224,20 @@ groups:
         annotations:
           summary: "{{ $labels.pair }} has no room for the reads of {{ $labels.application }}, which is given no messages."
 
+      - alert: HitlessBackendDown
+        expr: max by (pair, pool, backend) (hitless_backend_healthy == 0 and hitless_backend_serving == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backend {{ $labels.backend }} of {{ $labels.pool }} on {{ $labels.pair }} fails its check."
+
+      - alert: HitlessPoolRefuses
+        expr: max by (pair, pool) (hitless_pool_accepts) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No backend of {{ $labels.pool }} on {{ $labels.pair }} takes peers, so new associations are refused."
+
       - alert: HitlessSpoolWaiting
         expr: sum by (pair, node) (hitless_spools{state!="in-memory"}) > 0
         for: 2m

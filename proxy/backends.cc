@@ -105,7 +105,7 @@ bool Backends::takes_peers() const {
 void Backends::Note(Backend& backend, std::optional<Health> health) {
   if (!health) return;
   has_news_ = true;
-  if (health == Health::kSilent && now_ >= backend.heard_at + settings_.dead_after / 2) backend.died_at = now_;
+  if (health == Health::kSilent && now_ >= backend.check.heard_at + settings_.dead_after / 2) backend.died_at = now_;
   if (std::exchange(backend.record.health, *health) == *health) return;
   Save(backend);
   const bool is_up = health == Health::kHealthy;

@@ -26,8 +26,7 @@ struct Backend {
   bool is_configured = false;
   size_t peers = 0;
   HealthCheck check;
-  Instant heard_at = kLongAgo;  // by a message on any association
-  Instant died_at = kLongAgo;   // It was silent for too long, so every association that is older is given up.
+  Instant died_at = kLongAgo;  // It was silent for too long, so every association that is older is given up.
 
   const std::string& name() const { return record.settings.name; }
   bool takes_peers() const { return record.mode == Mode::kServing && record.health == Health::kHealthy; }

@@ -94,7 +94,7 @@ void Bridge::OnEvent(Association leg_id, client::Event event) {
   Leg& leg = leg_id == peer_.id ? peer_ : backend_;
   if (const auto* const message = event.As<client::Message>()) {
     if (&leg == &peer_) NoteArrival(*message);
-    if (&leg == &backend_ && chosen_) chosen_->heard_at = shared_.now;
+    if (&leg == &backend_ && chosen_) chosen_->check.heard_at = shared_.now;
   } else if (event.As<client::Down>()) {
     leg.ended_at = shared_.now;
     if (&leg == &backend_) SetMoving(true);

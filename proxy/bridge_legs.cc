@@ -120,10 +120,10 @@ void Bridge::WatchBackend() {
 Bridge::Fate Bridge::JudgeEnd() {
   using enum client::CloseReason;
   const Instant settled_at = *backend_.ended_at + kEndSettlesWithin;
-  if (!IsPast(settled_at)) return Fate::kUndecided;
   const client::CloseReason reason = backend_.end->reason;
-  if (leaving_ == Leaving::kDead) return Fate::kLost;
-  if (leaving_ == Leaving::kAsked) return reason == kShutdown ? Fate::kLeft : Fate::kLost;
+  if (leaving_ == Leaving::kAsked && reason == kShutdown) return Fate::kLeft;
+  if (!IsPast(settled_at)) return Fate::kUndecided;
+  if (leaving_ != Leaving::kNo) return Fate::kLost;
   if (reason == kApplicationAborted || (reason == kShutdown && ending_ != exec::Ending::kNone)) return Fate::kClosed;
   // An application's abort has a cause (RFC 9260, 9.1). One without is from a stack that has forgotten the association.
   const bool may_be_meant = reason == kShutdown || (reason == kPeerAborted && backend_.end->abort_cause != 0);

@@ -33,11 +33,12 @@ void HealthCheck::Inherit(Instant now, Association association, bool is_healthy)
 Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration dead_after, Random& random,
                           Batch& batch) {
   if (context_ != 0) return kNever;
-  if (now < wanted_at_) return wanted_at_;
+  const Instant due = std::min(wanted_at_, std::max(routine_at_, heard_at + kBetweenHandshakes));
+  if (now < due) return due;
   constexpr uint32_t kPorts = UINT16_MAX + 1 - PoolSettings::kFirstCheckPort;
   context_ = random.Next() | 1;
   dialled_at_ = now;
-  wanted_at_ = kNever;
+  wanted_at_ = routine_at_ = kNever;
   batch.Order({.kind = sctp::Order::Kind::kConnect,
                .context = context_,
                .local_port = static_cast<uint16_t>(PoolSettings::kFirstCheckPort + random.Next() % kPorts),
@@ -72,7 +73,7 @@ std::optional<Health> HealthCheck::OnDown(Instant now, const client::Down& down)
   association_ = 0;
   const bool was_brief = std::exchange(was_brief_, now < opened_at_ + kRejectedWithin);
   const bool is_rejected = was_brief && was_brief_;
-  Confirm(is_rejected ? now + kAfterRejection : now);
+  is_rejected ? void(routine_at_ = now + kAfterRejection) : Confirm(now);
   if (!is_rejected && down.reason != client::CloseReason::kOperatorAborted) lost_at_ = now;
   return down.reason == client::CloseReason::kPeerUnreachable ? std::optional(Health::kSilent) : std::nullopt;
 }

@@ -28,6 +28,8 @@ class HealthCheck {
   Instant confirmed_at() const { return confirmed_at_; }  // when the last handshake that succeeded was begun
   Instant lost_at() const { return lost_at_; }            // the last sign that the backend's process had gone
 
+  Instant heard_at = kLongAgo;  // by a message on any association
+
  private:
   Association association_ = 0;
   uint64_t context_ = 0;    // of the handshake that is under way
@@ -35,6 +37,7 @@ class HealthCheck {
   Instant dialled_at_ = kLongAgo;
   Instant opened_at_ = kLongAgo;
   Instant wanted_at_ = kLongAgo;
+  Instant routine_at_ = kNever;  // for a backend that keeps no association, unless its messages show that it lives
   Instant confirmed_at_ = kLongAgo;
   Instant lost_at_ = kLongAgo;
 };

@@ -42,8 +42,8 @@ void Pool::Load(const client::Entries& table) {
   }
   for (const ByteView stored : all(Kind::kOwed)) {
     Owed::Item item;
-    if (DecodeFields(stored, item) && slots_.contains(item.peer))
-      slots_.at(item.peer).bridge->LoadOwed(std::move(item));
+    const auto slot = DecodeFields(stored, item) ? slots_.find(item.peer) : slots_.end();
+    if (slot != slots_.end()) slot->second.bridge->LoadOwed(std::move(item));
   }
   for (const ByteView stored : all(Kind::kListed)) listing_.Load(stored);
 }

@@ -44,13 +44,14 @@ LONGEST_RANDOM_WAIT_S = 4
 class Guest(Program):
     talks = True
 
-    def __init__(self, setting, host, script, *arguments):
-        (self.address,) = setting.network.peer(0, 1)
+    def __init__(self, setting, host, script, *arguments, index=0):
+        (self.address,) = setting.network.peer(index, 1)
         cable = [host.port("peers").interface, setting.network.with_prefix(self.address)]
         on_one_core = ["taskset", "-c", random.choice(list(os.sched_getaffinity(0)))]  # A guest is fastest so.
         command = ["env", f"GUEST_SETUP={GUEST_SETUP}", *on_one_core, HERE.parents[1] / "tools/guest.sh", *cable]
         command += [sys.executable, "-B", script, self.address, setting.network.service["a"], *arguments]
-        super().__init__("guest", command, setting.log("guest"))
+        name = f"guest{index or ''}"
+        super().__init__(name, command, setting.log(name))
         self.events = collections.defaultdict(list)
         host.programs.append(self)
 

@@ -25,7 +25,8 @@ arbiter.endpoints = ["127.0.3.3:7413"]
 application = [{{ name = "echo" }}]
 application_tls = {{ ca_file = "tls.pem", certificate_file = "tls.pem", private_key_file = "tls.key" }}
 peer.east.addresses = ["127.0.4.1"]
-listener = [{{ port = 2905, application = "echo" }}]
+listener = [{{ port = 2905, application = "echo" }}, {{ port = 3868, pool = "servers" }}]
+pool.servers.backends = ["127.0.5.1:3868"]
 """
 
 
@@ -53,24 +54,26 @@ def scrapes(tmp_path_factory):
         start("hitless", "run --config a.toml")
         os.environ["HITLESS_PAIR"] = "site"
         start("hitless-echo", "echo pair.key a/application.sock b/application.sock")
-        _scrape_when("a", "hitless_application_attached")
+        _scrape_when("a", "hitless_application_attached", label='application="echo"')
+        _scrape_when("a", "hitless_backend_serving")
         start("hitless", "run --config b.toml")
         return {node: _on_an_idle_host(_scrape_when(node, "hitless_redundant")) for node in ("b", "a")}
 
 
 def _on_an_idle_host(scrape):
-    """Other tests may fill the cores, which a gateway rightly reports."""
-    for gauge, value in ("hitless_starved", 0), ("hitless_spare_capacity_ratio", 1):
+    """Other tests may fill the cores, which a gateway rightly reports. And nothing runs at the backend's address."""
+    sound = ("hitless_spare_capacity_ratio", "hitless_backend_healthy", "hitless_pool_accepts")
+    for gauge, value in {"hitless_starved": 0, **dict.fromkeys(sound, 1)}.items():
         scrape = re.sub(rf"^({gauge}{{.*}}) .*", rf"\1 {value}", scrape, flags=re.MULTILINE)
     return scrape
 
 
-def _scrape_when(node, gauge):
+def _scrape_when(node, gauge, label=""):
     text = ""
     for _ in range(600):
         with contextlib.suppress(OSError):
             text = build_opener(ProxyHandler({})).open(f"http://{_MANAGEMENT[node]}:7412/metrics").read().decode()
-        if any(line.startswith(gauge) and line.endswith(" 1") for line in text.splitlines()):
+        if any(line.startswith(gauge) and label in line and line.endswith(" 1") for line in text.splitlines()):
             return text
         time.sleep(0.05)
     pytest.fail(f"{gauge} did not become 1 on {node}:\n{text}")

@@ -41,6 +41,8 @@ _TROUBLES = {
     "HitlessMessagesSetAside": {"a hitless_application_set_aside": later(0, 1)},
     "HitlessRetainedReadsFilling": {"b hitless_retained_reads_filling": later(0, 1)},
     "HitlessRetainedReadsFull": {"a hitless_retained_reads_full": later(0, 1)},
+    "HitlessBackendDown": {"a hitless_backend_healthy": later(1, 0)},
+    "HitlessPoolRefuses": {"a hitless_pool_accepts": later(1, 0)},
     "HitlessApplicationStalled": {"a hitless_application_oldest_unconsumed_seconds": later(0, 20)},
     "HitlessAssociationsFailing": {"a hitless_sctp_associations_failed_total": later(0, 10)},
     "HitlessRetransmitting": {
@@ -57,6 +59,7 @@ _TROUBLES = {
 
 _HARMLESS = {
     "an idle pair": {},
+    "a drained backend that is stopped": {"a hitless_backend_(healthy|serving)": later(1, 0)},
     "a peer that is blocked": {"a hitless_peer_associations{": later(34, 0), "a hitless_peer_blocked": later(0, 1)},
     "a standby that restarts": {
         "b up": later(1, 0, for_seconds=20),

@@ -1,0 +1,50 @@
+# A proxy before a pool of backends
+
+The proxy is an ordinary application on the mailbox's commit, which each daemon runs on a thread of its own and which works only beside the primary.
+It keeps all its state in the application's table, and recovers in one way only: it forgets everything and loads that table.
+A backend's death is told from its own close by a further association that the pair keeps with it.
+
+## The problem
+
+Most signaling nodes can be neither relinked nor wrapped. A prototype of 66 lines had shown that the pair can hold both legs. It had no back-pressure, no health checks, and no answer to a backend's death.
+
+## Decisions, and what else we considered
+
+**Where it runs.** A twin on each machine, connected to both gateways like any application, would stay on the former primary after a switchover, and every message would cross the management network under TLS.
+A twin that knows only its own gateway would cost 250 ms at each takeover, since a new primary waits that long for an owner that it has never seen. So the twin at work also keeps a connection to the standby, and the other dials only its own gateway.
+That is one `if` in the transport. In the small drill the worst stall is 108 ms at a power cut and 72 ms at a switchover.
+
+**One way to recover.** `Deposed`, `Lost`, a change of role and a refused commit all destroy the library's core and make a new one. The library's notices after `Lost` are then never seen, so the spool has those sends, and the proxy needs no code for either.
+We first meant to abort a leg whose replay a takeover had interrupted. But a Reset that a radio node ignores lasts for ever, and a takeover would then have released every UE. So `Replay` and `Reset` can now be encoded, and are part of the bridge's entry.
+
+**Connects and closes are no part of a commit.** The commit records the wish, the request follows it, and a successor repeats the request. A leg is known by its ports, and not by its context, so a successor adopts the leg that its predecessor dialled.
+To match by context would have aborted that leg, which the backend would notice.
+
+**Refusal without a special case.** A pool's listeners become permits, and the proxy listens only while a backend takes peers. The permits to dial leave out the listeners' ports, or they would let every peer in.
+
+**A death or a close?** Linux sends the same SHUTDOWN for `close` and for `kill -9`. We considered:
+
+| rule | what is wrong with it |
+| --- | --- |
+| Move at every end. | A backend could never close a peer. |
+| Dial once after the end, and move if that is refused. | It misses a restart within 100 ms, and a listening socket that is closed last. |
+| A standing association alone. | osmo-stp closes at once one that it does not know, and freeDiameterd does after 20 s. |
+
+We use the last two together. An ABORT without a cause, a restart and a timeout are deaths in any case. The simulator found two holes. A check that was younger than 250 ms when the backend was killed counted as rejected, so now only the second brief one in a row does.
+And a successor replaced its predecessor's check, and so missed a kill and restart of 30 ms during the takeover; it now inherits that association. What is left: a backend that rejects checks, and is back within 100 ms, has its peers closed and not moved.
+
+**What a dead backend may not have had.** Its SCTP acknowledges a message before the program reads it, so the failed sends are not enough. We considered three places for copies.
+
+| place | why not, or why |
+| --- | --- |
+| Leave them unconsumed for some seconds. | They fill the peer's window, which would limit one association to 2 MiB in that time. A successor would be given them all again. |
+| The table. | A successor loads all of it before it serves: by our estimate 35 MB for 5 s of the rated load. And 5 s do not cover a slow backend. |
+| The retained reads of `hitless exec`. | Chosen. They cost nothing at a takeover, and overflow to the disks. |
+
+A run of those belongs to one program. So each copy names its leg, a death names the lost legs and ends the run, and the export joins the two. A takeover continues the run, or each would have left 550 MB for 72 hours.
+`hitless exec` stops its program while the copies have no room. The proxy goes on without them, since a backend in a crash loop would otherwise stop the whole pool within hours.
+
+**Who is the same peer?** We first took the address of the handshake. In 23 of the first 100 seeds a multihomed peer came back by its other address, and got another source port. It is now the sorted list of addresses.
+Any one of them would not do, since a peer may list an address that it does not have.
+
+**A message that was never sent** goes to the next backend, in the order of its TSN, which its context carries. If the old backend had fewer streams, the message has lost its own, and is listed instead.

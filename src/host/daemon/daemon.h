@@ -38,12 +38,14 @@ class Daemon {
   bool displaced() { return !gateway_.node().stopping(); }
 
   // For other threads: has the loop run `task`, which must be brief, between two turns. Returns nothing if the loop
-  // does not get to it soon, in which case it still may.
+  // does not get to it soon, in which case it still may. A node that stands still does not, as its state is stale.
   template <typename Task>
   std::optional<std::invoke_result_t<Task>> OnLoop(Task task) {
     const auto packaged = std::make_shared<std::packaged_task<std::invoke_result_t<Task>()>>(std::move(task));
     auto result = packaged->get_future();
-    loop_.Post([packaged] { (*packaged)(); });
+    loop_.Post([this, packaged] {
+      if (!gateway_.stands_still()) (*packaged)();
+    });
     if (result.wait_for(kLoopTimeout) != std::future_status::ready) return std::nullopt;
     return result.get();
   }

@@ -96,11 +96,11 @@ def workload_of(kind, thousands, variants):
 def summary(report):
     cores = report["cpu_us_per_message"] * report["messages"] / report["duration_s"] / 1e6
     late = max(each["generator_lateness"]["p99_ms"] for each in report["by_direction"].values())
-    wrong = sum(report[name] for name in ("lost", "duplicated", "reordered", "corrupted", "restarts"))
+    wrong = sum(report[name] for name in ("lost", "duplicated", "reordered", "corrupted"))
     line = (
         f"p50 {report['p50_ms']:.2f} p99 {max(each['p99_ms'] for each in report['by_direction'].values()):.2f}"
         f" max {report['max_stall_ms']:.0f} us {report['cpu_us_per_message']:.1f} cores {cores:.3f}"
-        f" late {late:.1f} wrong {wrong} takeovers {report['takeovers']}"
+        f" late {late:.1f} wrong {wrong} ended {report['restarts']} takeovers {report['takeovers']}"
     )
     for fault in report["faults"]:
         line += f" {fault['do'][0]}{fault.get('takeover_ms', 0):.0f}/{fault['max_stall_ms']:.0f}"
@@ -112,7 +112,7 @@ def carried(report):
     return (
         f" carried {ways} of {report['messages'] / report['duration_s'] / 2000:.0f}"
         f" unprotected {report['unprotected_s']:.1f} rig {report.get('generator_cores_busy', 0):.0%}"
-        f" rss {report['peak_rss_mb']:.0f}"
+        f" packets {report['capture']['packets'] / report['messages']:.2f} rss {report['peak_rss_mb']:.0f}"
     )
 
 

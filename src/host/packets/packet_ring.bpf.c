@@ -6,6 +6,7 @@
 #include <linux/ip.h>
 #include <linux/ipv6.h>
 #include <linux/udp.h>
+#include <stdbool.h>
 #include <stddef.h>
 // libbpf's headers need the kernel's types first.
 #include <bpf/bpf_endian.h>
@@ -17,10 +18,16 @@ enum { kLeaveInSocket = -1, kTaken = 0 };
 // RFC 9260, 3.1 and 3.2
 enum { kCommonHeader = 12, kMostPadding = 3, kInit = 1, kHeartbeat = 4, kHeartbeatAck = 5, kCookieEcho = 10 };
 
-struct ChunkHeader {
+// Without CAP_PERFMON, Linux 6.1 lets a helper write only whole words of eight bytes to the stack.
+struct __attribute__((aligned(8))) FirstChunk {
+  __u32 checksum_of_packet;
   __u8 type;
   __u8 flags;
   __be16 length;
+};
+union __attribute__((aligned(8))) Word {
+  __u8 bytes[8];
+  struct udphdr udp;
 };
 
 #define RING(name, mebibytes)             \
@@ -38,63 +45,72 @@ static __always_inline long LoadFromIpHeader(struct __sk_buff* packet, __u32 off
 }
 
 // The verifier wants `room` to be a constant. A full ring drops the packet, as a full socket would.
-static __always_inline int Put(void* ring, const struct RingEntry* head, struct __sk_buff* packet, __u32 offset,
-                               const __u32 room) {
+static __always_inline struct RingEntry* CopyInto(void* ring, struct __sk_buff* packet, __u32 offset, __u64 size,
+                                                  const __u32 room) {
   struct RingEntry* const entry = bpf_ringbuf_reserve(ring, sizeof *entry + room, 0);
+  if (!entry) return NULL;
+  entry->size = 0;
+  // The barriers keep the compiler from leaving out or merging the two bounds, which the verifier needs to see.
+  barrier_var(size);
+  if (size > room) return entry;
+  barrier_var(size);
+  if (size > kCommonHeader && bpf_skb_load_bytes(packet, offset, entry + 1, size) == 0) entry->size = size;
+  return entry;
+}
+
+// With the kernel's eight bytes, each entry fills whole cache lines.
+static __always_inline struct RingEntry* Copy(void* ring, struct __sk_buff* packet, __u32 offset, __u32 size) {
+  if (size <= 72) return CopyInto(ring, packet, offset, size, 72);
+  if (size <= 136) return CopyInto(ring, packet, offset, size, 136);
+  if (size <= 328) return CopyInto(ring, packet, offset, size, 328);
+  if (size <= 712) return CopyInto(ring, packet, offset, size, 712);
+  if (size <= 1480) return CopyInto(ring, packet, offset, size, 1480);
+  if (size <= 9160) return CopyInto(ring, packet, offset, size, 9160);
+  return CopyInto(ring, packet, offset, size, 65544);
+}
+
+static __always_inline void NoteAddress(struct __sk_buff* packet, __u32 ipv4_at, __u32 ipv6_at, __u32 words[4]) {
+  if (packet->protocol == bpf_htons(ETH_P_IP)) {
+    words[0] = words[1] = 0;
+    words[2] = bpf_htonl(0xffff);
+    LoadFromIpHeader(packet, ipv4_at, &words[3], sizeof(__u32));
+  } else {
+    LoadFromIpHeader(packet, ipv6_at, words, 4 * sizeof(__u32));
+  }
+}
+
+// The SCTP packet begins at `offset`.
+static __always_inline int Sort(struct __sk_buff* packet, __u32 offset, bool over_udp, __u16 remote_udp_port) {
+  struct FirstChunk first = {};
+  if (bpf_skb_load_bytes(packet, offset + kCommonHeader - sizeof(__u32), &first, sizeof first) != 0) return kTaken;
+  if (first.type == kInit) return kLeaveInSocket;
+
+  const __u32 size = packet->len - offset;
+  const bool is_alone = size <= kCommonHeader + bpf_ntohs(first.length) + kMostPadding;
+  void* ring = &established;
+  if (first.type == kCookieEcho) ring = &cookies;
+  if ((first.type == kHeartbeat || first.type == kHeartbeatAck) && is_alone) ring = &heartbeats;
+
+  struct RingEntry* const entry = Copy(ring, packet, offset, size);
   if (!entry) return kTaken;
-  *entry = *head;
-  __u64 size = head->size;
-  asm volatile("" : "+r"(size));  // Or the compiler would leave out the bounds that the verifier needs to see.
-  if (size == 0 || size > room || bpf_skb_load_bytes(packet, offset, entry + 1, size) != 0) entry->size = 0;
+  entry->arrived_at = bpf_ktime_get_ns();
+  NoteAddress(packet, offsetof(struct iphdr, daddr), offsetof(struct ipv6hdr, daddr), entry->local);
+  NoteAddress(packet, offsetof(struct iphdr, saddr), offsetof(struct ipv6hdr, saddr), entry->remote);
+  entry->remote_udp_port = remote_udp_port;
+  entry->over_udp = over_udp;
   bpf_ringbuf_submit(entry, 0);
   return kTaken;
 }
 
-// The SCTP packet begins at `offset`.
-static __always_inline int Sort(struct __sk_buff* packet, __u32 offset, struct RingEntry* head) {
-  struct ChunkHeader first;
-  if (bpf_skb_load_bytes(packet, offset + kCommonHeader, &first, sizeof first) != 0) return kTaken;
-  if (first.type == kInit) return kLeaveInSocket;
-
-  head->arrived_at = bpf_ktime_get_ns();
-  head->size = packet->len - offset;
-  if (packet->protocol == bpf_htons(ETH_P_IP)) {
-    head->local[2] = head->remote[2] = bpf_htonl(0xffff);
-    LoadFromIpHeader(packet, offsetof(struct iphdr, daddr), &head->local[3], sizeof(__u32));
-    LoadFromIpHeader(packet, offsetof(struct iphdr, saddr), &head->remote[3], sizeof(__u32));
-  } else {
-    LoadFromIpHeader(packet, offsetof(struct ipv6hdr, daddr), head->local, sizeof head->local);
-    LoadFromIpHeader(packet, offsetof(struct ipv6hdr, saddr), head->remote, sizeof head->remote);
-  }
-
-  void* ring = &established;
-  if (first.type == kCookieEcho) ring = &cookies;
-  if ((first.type == kHeartbeat || first.type == kHeartbeatAck) &&
-      head->size <= kCommonHeader + bpf_ntohs(first.length) + kMostPadding) {
-    ring = &heartbeats;
-  }
-  // With the kernel's eight bytes, each entry fills whole cache lines.
-  if (head->size <= 72) return Put(ring, head, packet, offset, 72);
-  if (head->size <= 136) return Put(ring, head, packet, offset, 136);
-  if (head->size <= 328) return Put(ring, head, packet, offset, 328);
-  if (head->size <= 712) return Put(ring, head, packet, offset, 712);
-  if (head->size <= 1480) return Put(ring, head, packet, offset, 1480);
-  if (head->size <= 9160) return Put(ring, head, packet, offset, 9160);
-  if (head->size <= 65544) return Put(ring, head, packet, offset, 65544);
-  return kTaken;
-}
-
 SEC("socket") int over_udp(struct __sk_buff* packet) {
-  struct udphdr udp;
-  if (bpf_skb_load_bytes(packet, 0, &udp, sizeof udp) != 0) return kTaken;
-  struct RingEntry head = {.remote_udp_port = bpf_ntohs(udp.source), .over_udp = 1};
-  return Sort(packet, sizeof udp, &head);
+  union Word header = {};
+  if (bpf_skb_load_bytes(packet, 0, &header, sizeof header) != 0) return kTaken;
+  return Sort(packet, sizeof header.udp, true, bpf_ntohs(header.udp.source));
 }
 
 // A raw IPv4 socket is shown the IP header too (RFC 791, 3.1).
 SEC("socket") int over_ip(struct __sk_buff* packet) {
-  __u8 version_and_length = 0;
-  if (packet->protocol == bpf_htons(ETH_P_IP)) bpf_skb_load_bytes(packet, 0, &version_and_length, 1);
-  struct RingEntry head = {};
-  return Sort(packet, (version_and_length & 0x0f) * 4, &head);
+  union Word header = {};
+  if (packet->protocol == bpf_htons(ETH_P_IP)) bpf_skb_load_bytes(packet, 0, &header, sizeof header);
+  return Sort(packet, (header.bytes[0] & 0x0f) * 4, false, 0);
 }

@@ -1,12 +1,13 @@
 # Each layer may include only those above it.
 hitless_layer(base absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector fmt::fmt PkgConfig::isal
               PkgConfig::xxhash)
+hitless_layer(flow hitless_base)
 hitless_layer(wire hitless_base)
-hitless_layer(sctp hitless_wire OpenSSL::Crypto)
+hitless_layer(sctp hitless_flow hitless_wire OpenSSL::Crypto)
 # Its folders share their headers, and a message passes through most of them, so they are compiled as one.
 set_target_properties(hitless_sctp PROPERTIES UNITY_BUILD_MODE BATCH UNITY_BUILD_BATCH_SIZE 0)
 hitless_layer(replication hitless_sctp)
-hitless_layer(pair hitless_base)
+hitless_layer(pair hitless_flow)
 hitless_layer(transport hitless_base)
 hitless_layer(mailbox hitless_sctp)
 hitless_layer(aside hitless_mailbox absl::statusor absl::strings nlohmann_json::nlohmann_json PkgConfig::sqlite)

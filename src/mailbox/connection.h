@@ -1,9 +1,9 @@
 #pragma once
 
+#include "flow/request_delay.h"
+#include "flow/request_window.h"
 #include "mailbox/attachment.h"
 #include "mailbox/frame_reader.h"
-#include "mailbox/request_delay.h"
-#include "mailbox/request_window.h"
 
 namespace hitless::mailbox {
 
@@ -21,8 +21,8 @@ struct Connection {
   frame::Occupation occupation = frame::Occupation::kAtWork;  // as its last Ping said
   std::optional<DeliveryNumber> outlived;                     // likewise
   std::optional<InHand> earlier_work;  // what it had when it was last deposed, until it is at rest
-  RequestDelay delay;
-  RequestWindow window;
+  flow::RequestDelay delay;
+  flow::RequestWindow window;
   int spool_requests = 0;  // not answered yet
   bool disputes = false;   // in this term, it says that it has seen more of the lineage than we hold, or its end
   frame::ReportCommits commits;

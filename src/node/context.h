@@ -1,5 +1,6 @@
 #pragma once
 
+#include "flow/policy.h"
 #include "node/config.h"
 #include "node/counters.h"
 #include "node/link.h"
@@ -43,7 +44,7 @@ struct Context {
   size_t mates_disk_size = SIZE_MAX;  // likewise
   uint64_t wal_syncs = 0;
   NoteKeeper revealed{membership, arbiter, watch, environment};
-  LoadController load;
+  flow::Policy load;
 };
 
 }  // namespace hitless::node

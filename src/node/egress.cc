@@ -37,7 +37,7 @@ void Egress::Transmit(sctp::Datagram datagram) {
   const bool by_mate = MateServes() && !hopeless && mate_->HasRoomForPackets();
   if (by_mate && context_.link.Offer(mate_->session()->connection, link::Emit{epoch_, datagram})) {
     ++context_.counters.packets_sent_through_mate;
-    mate_->back_pressure().OnPacketSent(datagram.packet.size());
+    mate_->link_gauge().OnPacketSent(datagram.packet.size());
   } else if (held_here) {
     context_.environment.SendPacket(datagram);
   } else if (own) {
@@ -59,7 +59,7 @@ bool Egress::OfferToMate(const sctp::SharedPackets& packets) {
   if (!mate_->HasRoomForPackets() || !context_.link.OfferEmits(mate_->session()->connection, epoch_, packets))
     return false;
   context_.counters.packets_sent_through_mate += packets->datagrams.size();
-  mate_->back_pressure().OnPacketSent(packets->size);
+  mate_->link_gauge().OnPacketSent(packets->size);
   return true;
 }
 

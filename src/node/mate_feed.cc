@@ -47,7 +47,7 @@ bool MateFeed::Resume(Session session, const link::Hello& hello) {
 bool MateFeed::OnAcknowledged(replication::Position position) {
   const size_t before = backlog();
   if (!follower_.feed().OnAcknowledged(position, context_.watch.awake())) return false;
-  back_pressure_.OnAcknowledged(context_.watch.awake(), before - backlog());
+  link_gauge_.OnAcknowledged(context_.watch.awake(), before - backlog());
   return true;
 }
 
@@ -70,10 +70,7 @@ void MateFeed::EndTurn(bool gating) {
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
   context_.counters.back_pressure +=
-      back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
-                                  .delay = Delay(),
-                                  .round_trip = round_trip_,
-                                  .applications_wait = context_.load.applications_wait()});
+      link_gauge_.Note(awake, {.backlog = gating ? backlog() : 0, .delay = Delay(), .round_trip = round_trip_});
 }
 
 // An acknowledgement may be among what this node has yet to read.
@@ -91,7 +88,7 @@ void MateFeed::MeasureLink() {
 
 bool MateFeed::HasRoomForPackets() const {
   const size_t queued = context_.environment.Backlog(session_.connection);
-  return back_pressure_.HasRoomForPacket(queued - std::min(queued, backlog()));
+  return link_gauge_.HasRoomForPacket(queued - std::min(queued, backlog()));
 }
 
 void MateFeed::TellOfDisk() {
@@ -135,10 +132,10 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Durati
           .snapshot_size = follower_.snapshot_size(),
           .network = session() ? std::optional(session_.network) : std::nullopt,
           .round_trip = round_trip_,
-          .pressed_for = back_pressure_.pressed_for(),
-          .overfull = back_pressure_.HoldsPackets(backlog()),
+          .pressed_for = link_gauge_.pressed_for(),
+          .overfull = link_gauge_.Fill(backlog()) >= 1,
           .in_transit = delay - std::min(delay, context_.watch.AwakeSince(piece_carried_at_)),
-          .packets_wait = back_pressure_.Blame(packets_wait)};
+          .packets_wait = link_gauge_.Blame(packets_wait)};
 }
 
 }  // namespace hitless::node

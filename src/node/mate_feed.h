@@ -1,8 +1,8 @@
 #pragma once
 
+#include "flow/link_gauge.h"
 #include "node/context.h"
 #include "node/follower.h"
-#include "replication/back_pressure.h"
 
 namespace hitless::node {
 
@@ -36,8 +36,8 @@ class MateFeed {
   pair::FollowerProgress progress(replication::LogIndex released, Duration packets_wait) const;
   // For those that the mate is to send for us.
   bool HasRoomForPackets() const;
-  const replication::BackPressure& back_pressure() const { return back_pressure_; }
-  replication::BackPressure& back_pressure() { return back_pressure_; }
+  const flow::LinkGauge& link_gauge() const { return link_gauge_; }
+  flow::LinkGauge& link_gauge() { return link_gauge_; }
   // With the facts of this turn.
   size_t backlog() const { return follower_.backlog(); }
 
@@ -63,7 +63,7 @@ class MateFeed {
   AwakeTime piece_carried_at_ = kLongAgoAwake;  // when that last passed a whole piece
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;
-  replication::BackPressure back_pressure_{context_.watch.awake()};
+  flow::LinkGauge link_gauge_{context_.watch.awake()};
 };
 
 }  // namespace hitless::node

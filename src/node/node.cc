@@ -242,9 +242,7 @@ Instant Node::Turn(Instant now, bool gathers) {
   if (standby() && kept_.empty() && standby()->disk().PollWalNeedless()) EraseWal();
 
   FollowDiskRoom();
-  context_.load.OnDeliveriesWait(server_.DeliveriesWait());
-  context_.load.OnApplicationsWait(server_.unfinished_for());
-  context_.load.OnMessages(context_.counters.sctp.messages_received, context_.counters.mailbox.sends);
+  if (primary()) primary()->ReportWork(server_);
   const Instant load_deadline = context_.load.BeginTurn(now);
   Instant deadline = Flush(gathers);
   for (Role former = role(); StepMembership(); former = role()) {

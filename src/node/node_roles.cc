@@ -80,7 +80,6 @@ void Node::BecomePrimary(Role former) {
   const bool resuming = former == Role::kJoining && context_.membership.term().reason == pair::Reason::kResumed;
   if (former == Role::kJoining && !resuming) DiscardState();
   context_.counters.takeovers += former == Role::kStandby;
-  if (former == Role::kStandby) context_.load.OnTakeover(context_.watch.now());
 
   Standby::Legacy legacy = standby() ? std::get<std::unique_ptr<Standby>>(TakeWork())->Promote() : Standby::Legacy{};
   context_.link.CloseAllBut(legacy.session);
@@ -110,10 +109,7 @@ std::unique_ptr<Replica> Node::ReplaceCopy(std::unique_ptr<Replica> next) {
 }
 
 Node::Work Node::TakeWork() {
-  if (primary()) {
-    context_.load.OnCommitLoad({});
-    context_.load.OnEngineWait(0s);
-  }
+  context_.load.OnRoleChanged();
   return std::exchange(work_, Joining{});
 }
 

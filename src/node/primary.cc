@@ -154,18 +154,15 @@ Instant Primary::FlushEngine() {
   engine_->SetHoldsMatesAddress(context_.watch.now(), context_.steering.Holds(Other(context_.config.pair.side)));
   engine_->SetHasStandby(!rules().WhyUnprotected());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
-  context_.load.OnEngineWait(engine_->output_wait());
   engine_->SetWastedMemory(context_.load.host().wasted_memory);
-  engine_->OnInputWait(context_.watch.now(), InputWait(), context_.load.bottleneck() != Bottleneck::kProcessor);
+  engine_->SetAllowance(context_.load.allowance());
   engine_->SetDealing(shards_.ShouldFork());
   const Pace& pace = context_.load.pace();
   dealt_request_bytes_ = 0;
   const bool is_long_shut = gate_.shut_for(context_.watch.now()) >= kLongShut;
   if (is_long_shut || !pace.runs_engine) engine_->Settle();
   if (is_long_shut) return context_.watch.now() + kLongShut / 100;
-  const bool holds_back = engine_->throttles() || pace.requests == Pace::Requests::kOneReadNowAndThen;
-  overload_.Note(context_.watch.awake(), holds_back ? std::optional(context_.load.bottleneck()) : std::nullopt,
-                 context_.environment);
+  overload_.Note(context_.watch.awake(), context_.load.bottleneck(), context_.environment);
   engine_->ExtendSackDelay(pace.extra_sack_delay);
   if (!pace.runs_engine) return kNever;
   if (engine_->deals() && !engine_->has_dealt() && context_.watch.now() < shards_.next_flush())
@@ -265,7 +262,8 @@ void Primary::NoteCatchUp() {
   if (!session() || durability_.mate_gates() || mate_->follower().snapshot_size() > kMostHeldToYield) {
     catch_up_.Stop();
   } else {
-    catch_up_.Note(awake, mate_->follower().feed().Delay(awake), mate_->round_trip(), mate_->piece_carried_at());
+    catch_up_.Note(awake, mate_->backlog(), mate_->follower().feed().Delay(awake), mate_->round_trip(),
+                   mate_->piece_carried_at());
   }
   if (mate_) mate_->GuaranteeSnapshot(catch_up_.paces());
 }
@@ -286,9 +284,13 @@ bool Primary::MateAloneIsStarved() const {
   return context_.mate.node_status().processor == pair::Processor::kStarved && !context_.load.is_starved();
 }
 
-Duration Primary::InputWait() const {
-  const Duration for_link = YieldsToMate() ? mate_->back_pressure().PeersExcess(mate_->backlog()) : 0s;
-  return for_link + std::max(ingress_->PacketsWait(), context_.load.work_wait());
+void Primary::ReportWork(const mailbox::Server& server) {
+  context_.load.OnWorkLoad({.queued_wait = ingress_->PacketsWait(),
+                            .engine_wait = engine_->output_wait(),
+                            .deliveries_wait = server.DeliveriesWait(),
+                            .applications_wait = server.unfinished_for(),
+                            .messages = context_.counters.sctp.messages_received,
+                            .sends = context_.counters.mailbox.sends});
 }
 
 // What has been dealt to the shards is not in the log yet, but will be in this turn's batch.
@@ -304,9 +306,8 @@ bool Primary::PacketsYieldToMate() const {
 
 void Primary::ReportLoad() {
   const size_t backlog = mate_ ? mate_->backlog() + dealt_request_bytes_ + engine_->dealt_packet_bytes() : 0;
-  context_.load.OnCommitLoad({.link_half_full = YieldsToMate() && mate_->back_pressure().IsHalfFull(backlog),
-                              .link_holds_requests = YieldsToMate() && mate_->back_pressure().HoldsRequests(backlog),
-                              .link_full = PacketsYieldToMate() && mate_->back_pressure().HoldsPackets(backlog),
+  context_.load.OnCommitLoad({.link_fill = YieldsToMate() ? mate_->link_gauge().Fill(backlog) : 0,
+                              .packets_yield = PacketsYieldToMate(),
                               .wal_bytes = durability_.unsynced_bytes(),
                               .wal_wait = durability_.unsynced_for(),
                               .gate_bytes = gate_.bytes()});

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "base/promise.h"
+#include "flow/overload_log.h"
 #include "mailbox/server.h"
 #include "node/durability.h"
 #include "node/ingress.h"
-#include "node/overload_log.h"
 #include "node/shards.h"
 #include "replication/barrier.h"
 #include "replication/catch_up_pace.h"
@@ -33,10 +33,10 @@ class Primary final : private sctp::PacketSink {
   // After they have been carried out.
   void OnRequestsRead(size_t bytes) {
     context_.load.OnRequestsRead(bytes);
-    if (mate_) mate_->back_pressure().OnRequestsRead(bytes);
     if (engine_->deals()) dealt_request_bytes_ += bytes;
     ReportLoad();
   }
+  void ReportWork(const mailbox::Server& server);  // before each turn
   // Returns false for a message that breaks the protocol.
   bool OnLinkMessage(ConnectionId id, const link::Message& message);
 
@@ -56,11 +56,9 @@ class Primary final : private sctp::PacketSink {
   void HandOverIfStarved();
 
   pair::Progress progress() const;
-  bool pressed_lately() const {
-    return mate_ && context_.watch.AwakeSince(mate_->back_pressure().lasted_until()) < 1min;
-  }
+  bool pressed_lately() const { return mate_ && context_.watch.AwakeSince(mate_->link_gauge().lasted_until()) < 1min; }
   // Messages have been waiting for it so long that some will miss the promised stall.
-  bool link_is_too_slow() const { return mate_ && mate_->back_pressure().pressed_for() > kPromisedStall * 2 / 3; }
+  bool link_is_too_slow() const { return mate_ && mate_->link_gauge().pressed_for() > kPromisedStall * 2 / 3; }
   bool is_overloaded() const { return overload_.is_overloaded(context_.watch.awake()); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   bool awaits_mate() const { return mate_ && !mate_->follower().feed().unacknowledged().empty(); }
@@ -89,8 +87,6 @@ class Primary final : private sctp::PacketSink {
   }
   bool PacketsYieldToMate() const;
   bool MateAloneIsStarved() const;
-  // How much longer than on an idle node a message from a peer takes.
-  Duration InputWait() const;
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
   void DropDismissedMate();
@@ -114,7 +110,7 @@ class Primary final : private sctp::PacketSink {
   Shards shards_{context_, log_, gate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
-  OverloadLog overload_;
+  flow::OverloadLog overload_;
   size_t dealt_request_bytes_ = 0;  // in this turn
   bool leased_ = false;
   Instant leased_at_ = kLongAgo;

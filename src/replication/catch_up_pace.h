@@ -15,7 +15,8 @@ class CatchUpPace {
  public:
   // `delay` is of the oldest batch that the mate has not acknowledged.
   // `carried_at` is when the link last carried a good part of a batch.
-  void Note(AwakeTime awake, Duration delay, Duration round_trip, AwakeTime carried_at = kLongAgoAwake) {
+  void Note(AwakeTime awake, size_t backlog, Duration delay, Duration round_trip,
+            AwakeTime carried_at = kLongAgoAwake) {
     if (std::exchange(oldest_, awake - delay) != awake - delay) moved_at_ = awake;
     moves_ = awake - std::max(moved_at_, carried_at) < kStandstill + 2 * round_trip;
     if (awake < looked_at_ + kLookEvery) return;
@@ -23,7 +24,9 @@ class CatchUpPace {
     const bool falls_behind = delay > std::exchange(looked_at_delay_, delay) && moves_;
     if (state_ == State::kResting && awake >= entered_at_ + kRest) state_ = State::kFree;
     if (state_ == State::kResting) return;
-    if (state_ == State::kPaced && falls_behind && delay > kHopeless) return Enter(State::kResting, awake);
+    if (state_ == State::kFree) backlog_when_free_ = backlog;
+    const bool is_hopeless = falls_behind && delay > kHopeless && backlog >= backlog_when_free_;
+    if (state_ == State::kPaced && is_hopeless) return Enter(State::kResting, awake);
     if (falls_behind && delay > kBehind + 2 * round_trip && delay <= kHopeless) return Enter(State::kPaced, awake);
     if (delay > kPrompt + 2 * round_trip) entered_at_ = awake;
     if (awake >= entered_at_ + kFreeAfter) state_ = State::kFree;
@@ -60,6 +63,7 @@ class CatchUpPace {
   bool moves_ = false;
   AwakeTime looked_at_ = kLongAgoAwake;
   Duration looked_at_delay_{};
+  size_t backlog_when_free_ = 0;  // The delay goes on growing until the mate has got through that.
 };
 
 }  // namespace hitless::replication

@@ -123,7 +123,7 @@ Instant Engine::Flush(Instant now, Duration linger) {
   // In this order: the sweeps wake associations, and those that end are dialled again.
   const Instant sweeps = std::min(
       {parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step(), parts_->absence_sweep.Step()});
-  const Instant associations = parts_->association_table.Flush(std::max(linger, parts_->common.throttle.sack_delay()));
+  const Instant associations = parts_->association_table.Flush(linger);
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
   return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));
@@ -153,9 +153,7 @@ void Engine::Settle() {
   for (const auto& shard : parts_->association_table.shards()) shard->HandInCounters();
 }
 
-void Engine::OnInputWait(Instant now, Duration wait, bool is_for_link) {
-  parts_->common.throttle.OnWait(now, wait, is_for_link);
-}
+void Engine::SetAllowance(const flow::Allowance& allowance) { parts_->common.allowance = allowance; }
 
 void Engine::OnLateness(Instant now, Duration lateness) { parts_->common.lateness.Note(now, lateness + output_wait()); }
 
@@ -174,8 +172,6 @@ uint64_t Engine::peers_with_shut_windows() const {
 bool Engine::is_overdrawn() const { return parts_->common.memory.is_overdrawn(); }
 
 void Engine::SetWastedMemory(size_t bytes) { parts_->common.memory.SetWasted(bytes); }
-
-bool Engine::throttles() const { return parts_->common.throttle.limits(); }
 
 void Engine::ExtendSackDelay(Duration extra) { parts_->common.extra_sack_delay = extra; }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/event_log.h"
+#include "flow/allowance.h"
 #include "sctp/context/status.h"
 #include "sctp/shards/dealt_packets.h"
 #include "sctp/shards/shard_host.h"
@@ -82,9 +83,8 @@ class Engine {
   // All that it has done so far, by the prices in work.h.
   Duration work() const;
 
-  // How long input waits for the node, whatever the reason. While that stays long, the windows narrow; see Throttle.
-  void OnInputWait(Instant now, Duration wait, bool is_for_link = false);
-  bool throttles() const;
+  // While it limits, the windows narrow.
+  void SetAllowance(const flow::Allowance& allowance);
   // In every turn; see Lateness.
   void OnLateness(Instant now, Duration lateness);
   // As in ReceiveMemory.

@@ -15,7 +15,7 @@ class LateNode : public ::testing::Test, protected GatewayAndPeer {
   // Returns the last window that the peer was offered.
   uint32_t SendWhileInputWaits(int messages) {
     for (int count = 0; count < messages; ++count) {
-      gateway.engine().OnInputWait(gateway.now(), 50ms);
+      gateway.engine().SetAllowance({.most_saved = 1});
       peer.Send(peer.Data(++last_number_, std::string(100, 'x')));
       gateway.Advance(70ms);
     }

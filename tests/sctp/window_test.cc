@@ -43,22 +43,38 @@ TEST_P(Window, InputThatWaitsNarrowsWhatIsOfferedButRefusesNothingThatWasPromise
   MaybeHandOver();
   gateway.StopReading();
   uint32_t number = 0;
-  const auto run = [&](Duration wait, int steps) {
+  const auto run = [&](flow::Allowance allowance, int steps) {
     for (int step = 0; step < steps; ++step) {
-      gateway.engine().OnInputWait(gateway.now(), wait);
+      gateway.engine().SetAllowance(allowance);
       peer.Send(peer.Data(++number, std::string(100, 'x')));
       gateway.Advance(10ms);
     }
     gateway.Advance(60ms);
   };
-  run(50ms, 60);
+  run({.most_saved = 1}, 60);
   EXPECT_EQ(gateway.counters.refused_chunks, 0u);
   ASSERT_FALSE(peer.Take(kSack).empty());
   EXPECT_LT(LastWindow(), kKiB);
 
-  run(0ms, 50);
+  run({}, 50);
   ASSERT_FALSE(peer.Take(kSack).empty());
   EXPECT_GT(LastWindow(), kWindow / 2);
+}
+
+TEST_P(Window, PeerThatLeavesOurDataUnansweredIsOfferedMoreThanItsAllowance) {
+  Connect();
+  MaybeHandOver();
+  gateway.engine().SetAllowance({.most_saved = 1});
+  uint32_t number = 0;
+  const auto window_after = [&](int rounds) {
+    for (; rounds > 0; --rounds, gateway.Advance(20ms)) peer.Send(peer.Data(++number, std::string(1000, 'x')));
+    peer.Take(kSack);
+    return LastWindow();
+  };
+  EXPECT_LT(window_after(20), 2 * kKiB);
+  Send(1);
+  EXPECT_LT(window_after(2), 2 * kKiB);
+  EXPECT_GT(window_after(2), 8 * kKiB);
 }
 
 TEST_P(Window, RefusedProbeIsTakenAsSoonAsThereIsRoom) {

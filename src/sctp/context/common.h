@@ -1,10 +1,10 @@
 #pragma once
 
+#include "flow/allowance.h"
 #include "sctp/context/lateness.h"
 #include "sctp/context/path_mtus.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
-#include "sctp/context/throttle.h"
 #include "sctp/state/store.h"
 #include "sctp/types/absent_applications.h"
 #include "sctp/types/startup.h"
@@ -26,7 +26,7 @@ struct Common {
   Instant mates_address_moved_at = kLongAgo;  // when it last came into use on either machine
   AssociationId first_id_since_move{};
   Instant unrivalled_until = kNever;  // see Engine::SetUnrivalledUntil
-  Throttle throttle{};
+  flow::Allowance allowance{};
   Lateness lateness{};
   Duration extra_sack_delay{};
   Duration peers_slice = Duration::max();  // see Engine::SetPeersSlice

@@ -17,6 +17,7 @@
 namespace hitless::sctp {
 
 inline constexpr Duration kBacklogLasts = 30ms;  // after a takeover at the rated load
+inline constexpr size_t kMostSavedForCloses = 128 * kKiB;
 
 // A packet whose checksum and lengths are right.
 struct Incoming {
@@ -61,10 +62,10 @@ struct Context {
   Counters& counters;
   StorePart* part = nullptr;  // while the shard is forked
   Referrals referrals;
-  Bytes packet;               // the one being built
-  size_t narrow_windows = 0;  // receive windows last advertised as less than half open
-  Duration work{};            // in all; see work.h
-  Throttle::Part throttle;
+  Bytes packet;                                   // the one being built
+  size_t narrow_windows = 0;                      // receive windows last advertised as less than half open
+  Duration work{};                                // in all; see work.h
+  size_t saved_for_closes = kMostSavedForCloses;  // on top of the allowance
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   ShutWindows shut_windows;
   UnreadLimits unread_limits;
@@ -78,11 +79,6 @@ struct Context {
   // Does `task` now, or else on the loop after the join, unless the association has ended by then.
   void DoOnLoop(AssociationId id, auto task) { is_forked() ? referrals.Add(id, std::move(task)) : task(); }
   PeerUsage& UsageOf(const Tcb& tcb) const { return part ? part->UsageOf(tcb) : *tcb.account.account; }
-  size_t OfferOfThrottle(const Throttle::Sack& sack) {
-    const size_t offer = common.throttle.Offer(sack, throttle);
-    if (!is_forked()) common_.throttle.Join(throttle);
-    return offer;
-  }
 
   bool MatesAddressIsUsable() const {
     return startup.addresses_move || common.mate_serves_since != kNever || common.holds_mates_address;

@@ -73,7 +73,7 @@ class Paths {
   // The path that the destination's latest DATA took. There must have been some.
   Path& DataPathTo(size_t destination);
 
-  bool are_answers_late() const { return context_.common.throttle.outlasts_timers(); }
+  bool are_answers_late() const { return context_.common.allowance.outlasts_timers(); }
   bool IsOwn(const Path& path) const { return path.side == context_.config.side; }
   // Whether a packet could leave by it now.
   bool IsUsable(const Path& path) const { return IsOwn(path) || (path.side && context_.MatesAddressIsUsable()); }

@@ -11,16 +11,6 @@ constexpr size_t kTypicalPacket = 1500;
 
 size_t Remainder(size_t total, size_t used) { return total - std::min(total, used); }
 
-Throttle::Sack SackOf(const Tcb& tcb, size_t bytes, size_t room_to_close) {
-  const auto& outbound = tcb.outbound;
-  return {
-      .peer = *tcb.account.account,
-      .association = tcb.id,
-      .bytes = bytes,
-      .unanswered_after = outbound.all_acknowledged() ? std::nullopt : std::optional(outbound.position().acknowledged),
-      .room_to_close = room_to_close};
-}
-
 }  // namespace
 
 // Fragments are not counted against the association's own window, so the largest message passes the smallest.
@@ -39,7 +29,7 @@ size_t ReceiveWindow::RoomToClose(size_t room) const {
 
 bool ReceiveWindow::IsInTheWayOfAClose() const {
   if (RoomIn(tcb_.group.receive_window) < tcb_.group.path_mtu) return true;
-  return closing_.is_news() && (context_.common.throttle.limits() || FairRoom() < kAmpleSharedRoom);
+  return closing_.is_news() && (context_.common.allowance.limits() || FairRoom() < kAmpleSharedRoom);
 }
 
 // One that waits for a loan leaves what is freed to those ahead of it, who can finish a message with it.
@@ -101,15 +91,40 @@ uint32_t ReceiveWindow::Advertise(size_t bytes) {
   narrow_ = advertised_ < half && (advertised_ < kAmpleSharedRoom || OwnRoom() < half || !tcb_.held.empty());
   context_.narrow_windows += narrow_;
   const size_t least = RoomToLeaveDeadAddress(bytes);
-  const size_t limit = context_.common.throttle.is_idle()
-                           ? SIZE_MAX
-                           : std::max(context_.OfferOfThrottle(SackOf(
-                                          tcb_, bytes, closing_.is_news() ? std::min(RoomToClose(0), Room()) : 0)),
-                                      least);
+  const size_t limit = std::max(Allowed(bytes), least);
   throttled_ = limit < kGuaranteedRoom;
   const size_t offer = std::min<size_t>(advertised_, limit);
   NoteOffer(offer < std::max<size_t>(tcb_.group.path_mtu, kTypicalPacket));
   return static_cast<uint32_t>(offer);
+}
+
+// Closes go first, since a peer aborts one that takes long. All together they get a quarter of what is served.
+size_t ReceiveWindow::Allowed(size_t bytes) {
+  const Duration since_last_sack = meter_.SinceLastOffer(context_.now);
+  size_t allowed = meter_.Offer(context_.now, context_.common.allowance, bytes, [&] {
+    return std::max<size_t>(context_.store.accounts().peers_with_associations() * tcb_.account->associations, 1);
+  });
+  if (!context_.common.allowance.limits()) return allowed;
+  size_t& fund = context_.saved_for_closes;
+  fund = std::min(fund + bytes / 4, kMostSavedForCloses);
+  if (closing_.is_news())
+    allowed = std::max(allowed, meter_.TopUp(std::min({RoomToClose(0), Room(), kMostSavedForCloses / 8}), fund));
+  return std::max(allowed, RoomToDrawSack(since_last_sack));
+}
+
+// While our window holds it back, usrsctp does not send a SACK that is due at another address than its DATA goes to,
+// as after a takeover with adoption. So a peer that leaves our DATA unanswered is offered more in each round trip.
+// Behind a long queue its answer may only be waiting for us, and more room would lengthen that queue.
+size_t ReceiveWindow::RoomToDrawSack(Duration since_last_sack) {
+  constexpr int kFewestRounds = 3, kMostRounds = 7;
+  constexpr Duration kShortestRound = 10ms, kLongQueue = 40ms;
+  constexpr size_t kFirstRoom = 8 * kKiB;
+  const wire::Tsn answered = Wrap(tcb_.outbound.position().acknowledged);
+  const bool has_answered = std::exchange(answered_, answered) != answered || tcb_.outbound.all_acknowledged();
+  unanswered_rounds_ = has_answered || context_.common.allowance.wait > kLongQueue
+                           ? 0
+                           : std::min(unanswered_rounds_ + (since_last_sack >= kShortestRound), kMostRounds);
+  return unanswered_rounds_ < kFewestRounds ? 0 : kFirstRoom << (unanswered_rounds_ - kFewestRounds);
 }
 
 void ReceiveWindow::NoteOffer(bool is_under_a_packet) {
@@ -119,8 +134,8 @@ void ReceiveWindow::NoteOffer(bool is_under_a_packet) {
 }
 
 // usrsctp takes a window of under a packet for a closed one, and counts no timeout of a probe against its path. It
-// would send each message to a dead address first. So the throttle spares a peer for as many timeouts as it may need to
-// leave.
+// would send each message to a dead address first. So the allowance spares a peer for as many timeouts as it may need
+// to leave.
 size_t ReceiveWindow::RoomToLeaveDeadAddress(size_t bytes) {
   constexpr uint8_t kTimeoutsToLeave = 6;  // RFC 9260, 16: Path.Max.Retrans
   constexpr size_t kOpenWindow = 8 * kKiB;
@@ -137,7 +152,7 @@ size_t ReceiveWindow::RoomToLeaveDeadAddress(size_t bytes) {
 bool ReceiveWindow::DeservesUpdate() const {
   const size_t doubled = std::max<size_t>(2 * size_t{advertised_}, kTypicalPacket);
   if (has_loan() && !tcb_.inbound.received.ranges().empty()) return false;  // The chunk that it needs is not new.
-  if (offers_under_a_packet_ && throttled_ && !context_.common.throttle.limits()) return true;  // see ShutWindows
+  if (offers_under_a_packet_ && throttled_ && !context_.common.allowance.limits()) return true;  // see ShutWindows
   return narrow_ && !IsShut() && Room() >= std::min<size_t>(tcb_.group.receive_window / 2, doubled);
 }
 

@@ -75,6 +75,8 @@ class ReceiveWindow {
   size_t Room() const;
   size_t Ceiling() const;
   size_t RoomToLeaveDeadAddress(size_t bytes);
+  size_t Allowed(size_t bytes);  // by the allowance
+  size_t RoomToDrawSack(Duration since_last_sack);
   Level level() const;
   bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
   // The window is closed for want of memory, and not because this association or its peer has filled it.
@@ -107,6 +109,9 @@ class ReceiveWindow {
   bool throttled_ : 1 = false;  // so far that the peer may be waiting for our SACK
   bool offers_under_a_packet_ : 1 = false;
   bool has_refused_ : 1 = false;
+  uint8_t unanswered_rounds_ : 3 = 0;
+  wire::Tsn answered_;  // the last of our DATA that the peer had acknowledged, at our last SACK under an allowance
+  flow::Meter meter_;
   Instant credit_ends_at_ = kNever;
 };
 

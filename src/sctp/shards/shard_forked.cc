@@ -22,7 +22,6 @@ void Shard::Work(const DealtPackets& packets, std::optional<Duration> linger) {
 void Shard::Join() {
   context_.part = nullptr;
   output_.Join();
-  context_.exclusive().throttle.Join(context_.throttle);
 }
 
 void Shard::DoReferred() {

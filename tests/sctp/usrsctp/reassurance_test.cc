@@ -170,7 +170,7 @@ TEST_F(RealUsrsctp, CloseOutlastsTheNarrowWindowsOfAnOverload) {
   for (int commits = 0; commits < 150; ++commits) {
     while (commits < 100 && messages < received() + 100) messages += peer.Send(250);
     if (commits == 100) peer.Shutdown();
-    gateway.engine().OnInputWait(gateway.now(), 30ms, /*is_for_link=*/true);
+    gateway.engine().SetAllowance({.most_saved = 1, .wait = 30ms});
     Run(30ms);
     for (const Bytes& packet : std::exchange(uncommitted, {})) peer.Receive(packet);
   }

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "peer/packet.h"
-#include "sctp/context/throttle.h"
 #include "sctp/standby.h"
 #include "site/copies.h"
 #include "site/segment.h"
@@ -118,7 +117,7 @@ void Gateway::ReportLoad() {
   const bool is_excused = machine_.processor.starved || machine_.around.circumstances.packets_pile_up;
   if (packets_wait < kLeastTimeout || is_excused) answered_promptly_at_ = run_.now();
   run_.Require(run_.now() < answered_promptly_at_ + 2s, "packets go on waiting for longer than the peers' timers");
-  if (role() == node::Role::kPrimary && packets_wait > sctp::Throttle::kTargetWait) run_.Count("load: packets waited");
+  if (role() == node::Role::kPrimary && packets_wait > 20ms) run_.Count("load: packets waited");
 }
 
 // Returns when there is time for more, by the machine's clock.

@@ -1,8 +1,8 @@
-#include "node/load_controller.h"
+#include "flow/policy.h"
 
 #include <gtest/gtest.h>
 
-namespace hitless::node {
+namespace hitless::flow {
 namespace {
 
 class Load : public testing::Test {
@@ -12,8 +12,8 @@ class Load : public testing::Test {
     int engine_turns = 0;
     for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
       host_.packets_received += packets_per_ms;
-      controller_.OnHostLoad(host_);
-      deadline_ = controller_.BeginTurn(now_);
+      policy_.OnHostLoad(host_);
+      deadline_ = policy_.BeginTurn(now_);
       engine_turns += pace_.runs_engine;
     }
     return engine_turns;
@@ -22,8 +22,8 @@ class Load : public testing::Test {
   Instant now_ = Instant() + 1h;
   Instant deadline_;
   HostLoad host_;
-  LoadController controller_;
-  const Pace& pace_ = controller_.pace();
+  Policy policy_;
+  const Pace& pace_ = policy_.pace();
 };
 
 TEST_F(Load, InputGathersOnlyIfMoreIsLikelyToCome) {
@@ -37,14 +37,14 @@ TEST_F(Load, NodeIsLateWhilePacketsWaitForItsLoopOrItsThreads) {
   for (Duration* const wait : {&host_.packets_wait, &host_.threads_wait}) {
     const Instant before = now_;
     Run(5ms);
-    EXPECT_FALSE(controller_.WasLateSince(before));
+    EXPECT_FALSE(policy_.WasLateSince(before));
     *wait = 30ms;
     Run(1ms);
-    EXPECT_TRUE(controller_.is_late());
+    EXPECT_TRUE(policy_.is_late());
     *wait = 0ms;
     Run(1ms);
-    EXPECT_FALSE(controller_.is_late());
-    EXPECT_TRUE(controller_.WasLateSince(before));
+    EXPECT_FALSE(policy_.is_late());
+    EXPECT_TRUE(policy_.WasLateSince(before));
   }
 }
 
@@ -59,21 +59,19 @@ TEST_F(Load, AtTheRatedLoadNobodyWaits) {
 TEST_F(Load, QueuesThatAreShortInTimeHoldNobodyBackAtHighRates) {
   host_.unsent_packets = 2000;
   for (int step = 0; step < 1000; ++step, Run(1ms, 500)) host_.packets_sent += 500;
-  controller_.OnCommitLoad({.wal_bytes = 3 * kMiB, .wal_wait = 10ms});
+  policy_.OnCommitLoad({.wal_bytes = 3 * kMiB, .wal_wait = 10ms});
   EXPECT_TRUE(pace_.runs_engine && !pace_.congested && !pace_.defers_inits);
-  controller_.OnCommitLoad({.wal_bytes = 9 * kMiB, .wal_wait = 30ms});
+  policy_.OnCommitLoad({.wal_bytes = 9 * kMiB, .wal_wait = 30ms});
   EXPECT_TRUE(pace_.congested && pace_.processes_packets);
-  controller_.OnCommitLoad({.wal_bytes = 50 * kMiB, .wal_wait = 170ms});
+  policy_.OnCommitLoad({.wal_bytes = 50 * kMiB, .wal_wait = 170ms});
   EXPECT_FALSE(pace_.processes_packets);
 }
 
-TEST_F(Load, WhatPiledUpInATakeoverDoesNotLinger) {
-  host_.requests_wait = 20ms;
-  controller_.OnTakeover(now_);
-  Run(16ms);
-  EXPECT_LE(pace_.linger, 1ms);
-  Run(1s);
-  EXPECT_EQ(pace_.linger, 20ms);
+TEST_F(Load, WhatPiledUpInATakeoverOrAHiccupHardlyLingers) {
+  Duration longest{};
+  for (host_.packets_wait = 20ms; host_.packets_wait > 0ms; host_.packets_wait -= 2ms, Run(1ms))
+    longest = std::max(longest, pace_.linger);
+  EXPECT_LE(longest, 1ms);
 }
 
 TEST_F(Load, ABurstIsReadByOtherThreadsAtOnceButOnlyALastingRateMakesOutputLinger) {
@@ -90,34 +88,37 @@ TEST_F(Load, ABurstIsReadByOtherThreadsAtOnceButOnlyALastingRateMakesOutputLinge
   EXPECT_EQ(pace_.linger, 0s);
 }
 
-TEST_F(Load, SacksWaitLongerOnlyAtTheHighestRatesAndNotOnTopOfTheLongestLinger) {
+TEST_F(Load, SacksWaitLongerOnlyAtTheHighestRatesAndNotOnTopOfALongLinger) {
   Run(1s, 170);
   EXPECT_EQ(pace_.extra_sack_delay, 0s);
   Run(1s, 300);
   EXPECT_EQ(pace_.extra_sack_delay, 15ms);
   host_.requests_wait = 1s;
-  Run(1ms, 300);
-  EXPECT_EQ(pace_.linger + pace_.extra_sack_delay, 25ms);
+  Run(100ms, 300);
+  EXPECT_EQ(pace_.extra_sack_delay, 0s);
 }
 
-TEST_F(Load, OutputLingersWhileInputIsBehindButNotForLong) {
-  host_.requests_wait = 12ms;
-  Run(1ms);
-  EXPECT_EQ(pace_.linger, 12ms);
+TEST_F(Load, OutputLingersWhileInputIsBehindButNotUntilAPeerTimesOut) {
+  host_.requests_wait = 10ms;
+  Run(1s);
+  EXPECT_NEAR(Milliseconds(pace_.linger), 12, 1);
   host_.requests_wait = 10s;
-  Run(1ms);
-  EXPECT_EQ(pace_.linger, 25ms);
+  Run(100ms);
+  EXPECT_EQ(pace_.linger, 45ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+  policy_.OnCommitLoad({.wal_wait = 40ms});
+  Run(10ms);
+  EXPECT_EQ(pace_.linger, 25ms);
 }
 
-TEST_F(Load, RequestsYieldToWaitingPacketsButKeepTheirShare) {
+TEST_F(Load, RequestsYieldToWaitingPacketsButKeepALittle) {
   host_.packets_wait = 30ms;
   Run(1ms);
-  controller_.OnPacketProcessed(kMiB);
-  controller_.OnRequestsRead(kMiB / 4);
+  policy_.OnPacketProcessed(kMiB);
+  policy_.OnRequestsRead(kMiB / 8);
   Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
-  controller_.OnRequestsRead(kMiB / 2);
+  policy_.OnRequestsRead(kMiB / 8);
   Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
   host_.packets_wait = 0ms;
@@ -125,19 +126,19 @@ TEST_F(Load, RequestsYieldToWaitingPacketsButKeepTheirShare) {
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
 }
 
-TEST_F(Load, CommitsLeaveASendForEachMessageUntilPeersAreAtRisk) {
-  host_.packets_wait = 100ms;
+TEST_F(Load, RequestsThatHaveWaitedGetASendForEachMessageUntilPeersAreAtRisk) {
+  host_.packets_wait = host_.requests_wait = 100ms;
   Run(1ms);
-  controller_.OnPacketProcessed(kMiB);
-  controller_.OnRequestsRead(kMiB / 2);
-  controller_.OnMessages(4000, 1000);
+  policy_.OnPacketProcessed(kMiB);
+  policy_.OnRequestsRead(kMiB);
+  policy_.OnWorkLoad({.messages = 4000, .sends = 1000});
   Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
   host_.packets_wait = 500ms;
   Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
   host_.packets_wait = 100ms;
-  controller_.OnMessages(4000, 4100);
+  policy_.OnWorkLoad({.messages = 4000, .sends = 4100});
   Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
 }
@@ -145,19 +146,20 @@ TEST_F(Load, CommitsLeaveASendForEachMessageUntilPeersAreAtRisk) {
 TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
   host_.unsent_packets = 2000;
   host_.threads_wait = 10ms;
-  Run(1ms);
+  Run(20ms);
   EXPECT_FALSE(pace_.reads_input);
-  EXPECT_EQ(controller_.work_wait(), 10ms);
+  EXPECT_EQ(policy_.allowance().wait, 10ms);
 }
 
 TEST_F(Load, ApplicationsWaitBeforePeersDo) {
-  host_.packets_wait = 10ms;
+  host_.packets_wait = 5ms;
+  policy_.OnRequestsRead(kKiB);
   Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadInTurn);
-  controller_.OnCommitLoad({.link_half_full = true, .link_holds_requests = true});
+  policy_.OnCommitLoad({.link_fill = 0.5, .packets_yield = true});
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
   EXPECT_TRUE(pace_.congested && pace_.processes_packets);
-  controller_.OnCommitLoad({.link_half_full = true, .link_full = true});
+  policy_.OnCommitLoad({.link_fill = 1, .packets_yield = true});
   EXPECT_FALSE(pace_.processes_packets);
 }
 
@@ -173,4 +175,4 @@ TEST_F(Load, ABacklogOfOutputPausesTheEngineBeforeTheInputAndDoesNotStarveIt) {
 }
 
 }  // namespace
-}  // namespace hitless::node
+}  // namespace hitless::flow

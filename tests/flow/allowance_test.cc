@@ -1,39 +1,37 @@
-#include "sctp/context/throttle.h"
-
 #include <gtest/gtest.h>
 
 #include <deque>
 
-namespace hitless::sctp {
+#include "flow/policy.h"
+
+namespace hitless::flow {
 namespace {
 
 // A node that serves so many messages in each millisecond, from one queue, and associations that obey its windows.
-class Throttling : public ::testing::Test {
+class Sharing : public ::testing::Test {
  protected:
   static constexpr size_t kMessage = 250;
   static constexpr size_t kCongestionWindow = 64 * kKiB;
 
   struct Flow {
-    const PeerAccount* peer = nullptr;
+    size_t peer = 0;
     double rate = 0;  // messages a millisecond
     Duration distance{};
     double waiting = 0;
     size_t flight = 0;
     size_t window = SIZE_MAX;
     size_t delivered = 0;
-    AssociationId id;
+    Meter meter;
   };
   struct Message {
     Flow* flow;
     Instant at;
-    size_t window = 0;  // once it is acknowledged
   };
 
   void AddPeer(size_t associations, double rate_of_each, Duration distance = 1ms) {
-    const PeerAccount& peer = peers_.emplace_back(PeerAccount{.associations = associations});
-    for (; associations > 0; --associations) {
-      flows_.push_back({.peer = &peer, .rate = rate_of_each, .distance = distance, .id = {flows_.size() + 1}});
-    }
+    for (size_t count = 0; count < associations; ++count)
+      flows_.push_back({.peer = peers_.size(), .rate = rate_of_each, .distance = distance});
+    peers_.push_back(associations);
   }
 
   void Run(Duration length) {
@@ -46,12 +44,14 @@ class Throttling : public ::testing::Test {
       std::erase_if(sacks_, [&](const Message& sack) {
         if (sack.at > now_) return false;
         sack.flow->flight -= kMessage;
-        sack.flow->window = sack.window;
+        sack.flow->window = sack.flow->meter.Offer(now_, policy_.allowance(), kMessage,
+                                                   [&] { return peers_.size() * peers_[sack.flow->peer]; });
         return true;
       });
       const Duration wait = queue_.empty() ? 0s : now_ - queue_.front().at;
       longest_wait_ = std::max(longest_wait_, wait);
-      throttle_.OnWait(now_, wait, is_for_link_);
+      policy_.OnHostLoad({.packets_wait = wait});
+      policy_.BeginTurn(now_);
     }
   }
 
@@ -66,35 +66,34 @@ class Throttling : public ::testing::Test {
 
   void Serve(Flow& flow) {
     ++flow.delivered;
-    const size_t window = Offer({*flow.peer, flow.id, kMessage});
-    sacks_.push_back({&flow, now_ + flow.distance + throttle_.sack_delay(), window});
+    policy_.OnPacketProcessed(kMessage);
+    sacks_.push_back({&flow, now_ + flow.distance + policy_.pace().linger});
   }
 
   double DeliveredBy(size_t peer) const {
     double sum = 0;
-    for (const Flow& flow : flows_) sum += flow.peer == &peers_[peer] ? flow.delivered : 0;
+    for (const Flow& flow : flows_) sum += flow.peer == peer ? flow.delivered : 0;
     return sum;
   }
+  // Of the messages that have yet to be sent, in milliseconds.
+  double LongestWaitAt(size_t peer) const {
+    double longest = 0;
+    for (const Flow& flow : flows_) longest = std::max(longest, flow.peer == peer ? flow.waiting / flow.rate : 0);
+    return longest;
+  }
+  bool limits() const { return policy_.allowance().limits(); }
 
   Instant now_ = Instant() + 1h;
   size_t capacity_ = 100;
-  bool is_for_link_ = false;
-  size_t Offer(const Throttle::Sack& sack) {
-    const size_t offer = throttle_.Offer(sack, part_);
-    throttle_.Join(part_);
-    return offer;
-  }
-
-  Throttle throttle_;
-  Throttle::Part part_;
-  std::deque<PeerAccount> peers_;
+  Policy policy_;
+  std::vector<size_t> peers_;  // the associations of each
   std::deque<Flow> flows_;
   std::deque<Message> queue_;
   std::deque<Message> sacks_;
   Duration longest_wait_{};
 };
 
-TEST_F(Throttling, FiveTimesTheCapacityWaitsAtThePeersAndCostsLittleOfIt) {
+TEST_F(Sharing, FiveTimesTheCapacityWaitsAtThePeersAndCostsLittleOfIt) {
   for (int peer = 0; peer < 10; ++peer) AddPeer(20, 2.5);
   Run(2s);
   Run(3s);
@@ -104,16 +103,16 @@ TEST_F(Throttling, FiveTimesTheCapacityWaitsAtThePeersAndCostsLittleOfIt) {
   EXPECT_GT(delivered, 0.95 * 3000 * capacity_);
 }
 
-TEST_F(Throttling, PeerGainsNothingByHavingMoreAssociations) {
+TEST_F(Sharing, PeerGainsNothingInTheEndByHavingMoreAssociations) {
   AddPeer(2, 100);
   AddPeer(40, 5);
   capacity_ = 30;
-  Run(3s);
+  Run(40s);
   Run(3s);
   EXPECT_NEAR(DeliveredBy(0) / DeliveredBy(1), 1, 0.25);
 }
 
-TEST_F(Throttling, QuietPeerHasAllItsMessagesServed) {
+TEST_F(Sharing, QuietPeerHasAllItsMessagesServed) {
   AddPeer(20, 25);
   AddPeer(20, 0.1);
   Run(2s);
@@ -121,24 +120,24 @@ TEST_F(Throttling, QuietPeerHasAllItsMessagesServed) {
   EXPECT_NEAR(DeliveredBy(1), 3000 * 20 * 0.1, 100);
 }
 
-TEST_F(Throttling, BurstThatEmptiesNowAndThenNarrowsNothing) {
+TEST_F(Sharing, BurstThatEmptiesNowAndThenNarrowsNothing) {
   AddPeer(20, 1);
   for (int burst = 0; burst < 20; ++burst) {
     for (Flow& flow : flows_) flow.waiting += 90;
-    for (int step = 0; step < 10; ++step, Run(10ms)) ASSERT_FALSE(throttle_.limits());
+    for (int step = 0; step < 10; ++step, Run(10ms)) ASSERT_FALSE(limits());
   }
 }
 
-TEST_F(Throttling, WindowsAreWholeAgainSoonAfterTheLoadHasGone) {
+TEST_F(Sharing, WindowsAreWholeAgainSoonAfterTheLoadHasGone) {
   AddPeer(200, 2.5);
   Run(2s);
-  ASSERT_TRUE(throttle_.limits());
+  ASSERT_TRUE(limits());
   for (Flow& flow : flows_) flow.rate = flow.waiting = 0;
   Run(300ms);
-  EXPECT_FALSE(throttle_.limits());
+  EXPECT_FALSE(limits());
 }
 
-TEST_F(Throttling, BacklogOfOneDistantPeerDrainsAtFullSpeedOnceTheOthersAreQuiet) {
+TEST_F(Sharing, BacklogOfOneDistantPeerDrainsAtFullSpeedOnceTheOthersAreQuiet) {
   AddPeer(1, 2, 50ms);
   AddPeer(200, 2.5);
   Run(4s);
@@ -149,43 +148,52 @@ TEST_F(Throttling, BacklogOfOneDistantPeerDrainsAtFullSpeedOnceTheOthersAreQuiet
   EXPECT_GT(DeliveredBy(0), 0.9 * 10 * kCongestionWindow / kMessage);
 }
 
-TEST_F(Throttling, PeerThatLeavesOurDataUnansweredIsOfferedMoreUntilItAnswers) {
-  AddPeer(2000, 0.25);
+TEST_F(Sharing, SmallDeficitIsSharedByTheBusyAndTheQuiet) {
+  AddPeer(4, 10);
+  AddPeer(100, 0.5);
   Run(2s);
-  const auto offer = [&](uint64_t tsn) { return Offer({peers_.front(), flows_.front().id, 0, Tsn{tsn}}); };
-  EXPECT_LT(offer(1), 2 * kKiB);
-  for (int sack = 0; sack < 3; ++sack) offer(1);
-  EXPECT_GT(offer(1), 8 * kKiB);
-  EXPECT_LT(offer(2), 2 * kKiB);
-}
-
-TEST_F(Throttling, WindowsStayAtOnePacketWhileDelayedSacksAreEnough) {
-  AddPeer(800, 0.5);
+  capacity_ = 80;
   Run(3s);
-  for (int look = 0; look < 20; ++look) {
-    Run(100ms);
-    ASSERT_GE(std::ranges::min(flows_, {}, &Flow::window).window, Throttle::kOnePacket);
-    ASSERT_LT(longest_wait_, 50ms);
-  }
+  EXPECT_LT(LongestWaitAt(0), 1000);
 }
 
-TEST_F(Throttling, WindowsGoUnderOnePacketAtOnceForALink) {
-  is_for_link_ = true;
-  AddPeer(800, 0.5);
+TEST_F(Sharing, FloodWaitsAloneThoughAnotherAssociationIsAsBusy) {
+  AddPeer(4, 10);
+  AddPeer(40, 0.1);
+  Run(4s);
+  for (Flow& flow : flows_) flow.rate = flow.peer == 1 ? 10 : flow.rate;
+  Run(2s);
+  EXPECT_LT(LongestWaitAt(0), 300);
+}
+
+TEST_F(Sharing, BacklogThatDrainsIsNoOverload) {
+  AddPeer(200, 0.25);
   Run(1s);
-  EXPECT_LT(std::ranges::min(flows_, {}, &Flow::window).window, Throttle::kOnePacket);
+  for (int count = 0; count < 10'000; ++count) {
+    queue_.push_back({&flows_[count % flows_.size()], now_ - 200ms + count * 20us});
+    queue_.back().flow->flight += kMessage;
+  }
+  for (int step = 0; step < 40; ++step, Run(10ms)) ASSERT_FALSE(limits());
 }
 
-TEST_F(Throttling, SacksAreDelayedWhereOneChunkOfEachAssociationIsTooMuch) {
+TEST_F(Sharing, SuccessorLetsWhatThePeersHaveKeptQueueUp) {
+  AddPeer(200, 0.25);
+  Run(1s);
+  policy_.OnRoleChanged();
+  for (Flow& flow : flows_) flow.waiting += 30;
+  for (int step = 0; step < 40; ++step, Run(10ms)) ASSERT_FALSE(limits());
+}
+
+TEST_F(Sharing, SacksAreDelayedWhereOneChunkOfEachAssociationIsTooMuch) {
   AddPeer(5000, 0.1);
   Run(3s);
   Run(2s);
-  EXPECT_GT(throttle_.sack_delay(), 10ms);
-  EXPECT_LT(longest_wait_, 40ms);
+  EXPECT_GT(policy_.pace().linger, 10ms);
+  EXPECT_LE(longest_wait_, 40ms);
   for (Flow& flow : flows_) flow.rate = flow.waiting = 0;
   Run(500ms);
-  EXPECT_FALSE(throttle_.limits());
+  EXPECT_FALSE(limits());
 }
 
 }  // namespace
-}  // namespace hitless::sctp
+}  // namespace hitless::flow

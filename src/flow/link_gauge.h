@@ -5,39 +5,32 @@
 #include "base/bytes.h"
 #include "base/time.h"
 
-namespace hitless::replication {
+namespace hitless::flow {
 
-// Keeps the log's backlog to what the mate acknowledges in a short period, whatever the link's rate. So when the link
-// is the limit, messages wait where they come from, and each commit is still quick; see journal/back-pressure.md.
-//
-// It does not ask whether the load has grown or the link has slowed down. Applications' requests are held back first,
-// at half of the limit, because an application is told so at once and a peer's user is not. They keep a seventh of the
-// link. That grows to two thirds as work that has been taken on waits for them, as when an application stops consuming
-// until it can answer. If the backlog still grows, that is the peers' doing, and their windows narrow. At the limit
-// their packets are held back. See journal/sharing-a-slow-link.md.
-class BackPressure {
+// Measures the log's backlog against what the mate acknowledges in a short period, whatever the link's rate. The Policy
+// keeps it under that, so messages wait where they come from, and each commit is quick; see journal/back-pressure.md.
+// It does not ask whether the load has grown or the link has slowed down.
+class LinkGauge {
  public:
   struct Reading {
     size_t backlog = 0;
     Duration delay{};  // of its oldest batch
     Duration round_trip{};
-    Duration applications_wait{};  // of their requests, or of the messages that they leave unconsumed meanwhile
   };
 
-  explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}
+  // A peer's round trip includes ours, and must stay under its least timeout, which may be 100 ms.
+  static constexpr Duration kShortestPeriod = 60ms;
+
+  explicit LinkGauge(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}
 
   void OnAcknowledged(AwakeTime awake, size_t bytes);
-  void OnRequestsRead(size_t bytes) { requests_per_period_ += bytes; }
   // A packet that the mate is to send. It takes room on the link, and is not acknowledged.
   void OnPacketSent(size_t bytes) { period_.packet_bytes += bytes; }
   // In every turn. Now and then it returns for how much longer the link has been the limit.
   Duration Note(AwakeTime awake, const Reading& reading);
 
-  bool IsHalfFull(size_t backlog) const { return backlog >= Limit(0.5); }
-  bool HoldsRequests(size_t backlog) const;
-  bool HoldsPackets(size_t backlog) const { return backlog >= Limit(1); }
-  // How much longer commits take for what the peers have added to the backlog.
-  Duration PeersExcess(size_t backlog) const;
+  // The Policy begins to hold back at a half, and stops the peers' packets at one.
+  double Fill(size_t backlog) const;
   // For one more that the mate is to send, if `queued` bytes of those wait for the link already.
   bool HasRoomForPacket(size_t queued) const;
 
@@ -51,22 +44,16 @@ class BackPressure {
   AwakeTime lasted_until() const { return lasted_until_; }
 
  private:
-  // A peer's round trip includes ours, and must stay under its least timeout, which may be 100 ms.
-  static constexpr Duration kShortestPeriod = 60ms;
-
   struct Period {
     bool pressed = false;
     bool full = false;
     size_t packet_bytes = 0;
   };
 
-  size_t Limit(double share) const;
   Duration excused() const { return std::max<Duration>(longest_commit_ - period_length_, 0s); }
 
   Duration period_length_ = kShortestPeriod;  // in which the link should drain a full backlog
   double acknowledged_per_period_ = 0;        // bytes
-  double requests_per_period_ = 0;
-  double share_ = 0;  // of the link, that requests keep
   AwakeTime acknowledged_at_;
   AwakeTime judged_at_;
   Period period_;
@@ -78,4 +65,4 @@ class BackPressure {
   AwakeTime lasted_until_ = kLongAgoAwake;
 };
 
-}  // namespace hitless::replication
+}  // namespace hitless::flow

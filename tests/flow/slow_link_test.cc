@@ -1,12 +1,11 @@
-#include "replication/back_pressure.h"
-
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "replication/catch_up_pace.h"
+#include "flow/link_gauge.h"
+#include "flow/policy.h"
 
-namespace hitless::replication {
+namespace hitless::flow {
 namespace {
 
 // A link of some rate and round trip, and two sources that offer what they have whenever they may.
@@ -16,21 +15,33 @@ class Pressure : public testing::Test {
     for (const AwakeTime end = now_ + length; now_ < end; now_ += 1ms) {
       for (; !batches_.empty() && batches_.front().acknowledged_at <= now_; batches_.pop_front()) {
         backlog_ -= batches_.front().bytes;
-        pressure_.OnAcknowledged(now_, batches_.front().bytes);
+        gauge_.OnAcknowledged(now_, batches_.front().bytes);
       }
-      for (packets_ += packet_rate_; packets_ >= kMessage && !pressure_.HoldsPackets(backlog_);) Take(packets_);
-      for (requests_ += request_rate_; requests_ >= commit_size_ && !pressure_.HoldsRequests(backlog_);) {
+      work_.applications_wait = applications_wait_;
+      policy_.OnWorkLoad(work_);
+      pace();
+      policy_.BeginTurn(Instant() + now_.time_since_epoch());
+      for (packets_ += packet_rate_; packets_ >= kMessage && pace().processes_packets; ++work_.messages) {
+        Take(packets_);
+        policy_.OnPacketProcessed(kMessage);
+      }
+      for (requests_ += request_rate_; requests_ >= commit_size_ && !HoldsRequests(); ++work_.sends) {
         Take(requests_, commit_size_);
-        pressure_.OnRequestsRead(commit_size_);
+        policy_.OnRequestsRead(commit_size_);
       }
       const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
       longest_commit_ = std::max(longest_commit_, delay);
-      longest_excess_ = std::max(longest_excess_, pressure_.PeersExcess(backlog_));
-      pressure_.Note(
-          now_,
-          {.backlog = backlog_, .delay = delay, .round_trip = round_trip_, .applications_wait = applications_wait_});
+      longest_excess_ = std::max(longest_excess_, PeersExcess());
+      gauge_.Note(now_, {.backlog = backlog_, .delay = delay, .round_trip = round_trip_});
     }
   }
+
+  const Pace& pace() {
+    policy_.OnCommitLoad({.link_fill = gauge_.Fill(backlog_), .packets_yield = true});
+    return policy_.pace();
+  }
+  bool HoldsRequests() { return pace().requests == Pace::Requests::kOneReadNowAndThen; }
+  Duration PeersExcess() const { return policy_.allowance().wait; }
 
   void Take(size_t& waiting, size_t bytes = kMessage) {
     waiting -= bytes;
@@ -47,7 +58,9 @@ class Pressure : public testing::Test {
   };
 
   AwakeTime now_{1s};
-  BackPressure pressure_{now_};
+  LinkGauge gauge_{now_};
+  Policy policy_;
+  WorkLoad work_;
   size_t link_rate_ = 30'000;  // these three in bytes a millisecond
   size_t packet_rate_ = 0;
   size_t request_rate_ = 0;
@@ -115,7 +128,7 @@ TEST_F(Pressure, RequestsKeepTwoThirdsWhileWorkThatWasTakenOnWaitsLongForThem) {
   packet_rate_ = request_rate_ = 60'000;
   Run(3s);
   EXPECT_NEAR(3000 * request_rate_ - requests_, 3000 * 0.65 * link_rate_, 3000 * 0.05 * link_rate_);
-  EXPECT_GT(pressure_.PeersExcess(backlog_), 25ms);
+  EXPECT_GT(PeersExcess(), 25ms);
 }
 
 TEST_F(Pressure, LargeCommitsAreNotHeldAgainstThePeers) {
@@ -124,7 +137,7 @@ TEST_F(Pressure, LargeCommitsAreNotHeldAgainstThePeers) {
   commit_size_ = kMiB;
   Run(1s);
   int turns_against_peers = 0;
-  for (int turn = 0; turn < 2000; ++turn, Run(1ms)) turns_against_peers += pressure_.PeersExcess(backlog_) > 20ms;
+  for (int turn = 0; turn < 2000; ++turn, Run(1ms)) turns_against_peers += PeersExcess() > 20ms;
   EXPECT_EQ(turns_against_peers, 0);
 }
 
@@ -133,43 +146,44 @@ TEST_F(Pressure, LargeCommitsCloseNoWindowsForLong) {
   commit_size_ = kMiB;
   Run(1s);
   int turns_against_peers = 0;
-  for (int turn = 0; turn < 2000; ++turn, Run(1ms)) turns_against_peers += pressure_.PeersExcess(backlog_) > 20ms;
+  for (int turn = 0; turn < 2000; ++turn, Run(1ms)) turns_against_peers += PeersExcess() > 20ms;
   EXPECT_EQ(turns_against_peers, 0);
 }
 
 TEST_F(Pressure, PeersAnswerForTheBacklogWhileTheyAloneAreTooMuchAndNoLonger) {
   packet_rate_ = 40'000;
   Run(2s);
-  EXPECT_GT(pressure_.PeersExcess(backlog_), 25ms);
-  EXPECT_GT(pressure_.full_for(), 1200ms);
+  EXPECT_GT(PeersExcess(), 25ms);
+  EXPECT_GT(gauge_.full_for(), 1200ms);
   packet_rate_ = packets_ = 0;
   Run(1s);
-  EXPECT_EQ(pressure_.PeersExcess(backlog_), 0s);
-  EXPECT_EQ(pressure_.full_for(), 0s);
-  EXPECT_EQ(pressure_.pressed_for(), 0s);
+  EXPECT_EQ(PeersExcess(), 0s);
+  EXPECT_EQ(gauge_.full_for(), 0s);
+  EXPECT_EQ(gauge_.pressed_for(), 0s);
 }
 
 TEST_F(Pressure, OneLargeCommitDoesNotPassForALinkThatCannotCarryThePeers) {
   link_rate_ = 1000;
   Take(requests_ += 500'000, 500'000);
-  for (int step = 0; step < 600; ++step, Run(1ms)) ASSERT_LT(pressure_.full_for(), 150ms);
+  for (int step = 0; step < 600; ++step, Run(1ms)) ASSERT_LT(gauge_.full_for(), 150ms);
 }
 
 TEST_F(Pressure, NorDoesOneThatComesWhileThePeersFillTheLink) {
   link_rate_ = 2500;
   packet_rate_ = 3000;
   Run(2s);
-  EXPECT_GT(pressure_.Blame(450ms), 400ms);
+  EXPECT_GT(gauge_.Blame(450ms), 400ms);
   Take(requests_ += kMiB, kMiB);
   Run(500ms);
-  EXPECT_LT(pressure_.Blame(550ms), 200ms);
+  EXPECT_LT(gauge_.Blame(550ms), 200ms);
 }
 
 TEST_F(Pressure, RequestsAreNotStoppedForAMateThatIsFarBehind) {
   Take(packets_ += 60 * kMiB, 60 * kMiB);
-  EXPECT_FALSE(pressure_.HoldsRequests(backlog_));
-  pressure_.OnRequestsRead(32 * kKiB);
-  EXPECT_TRUE(pressure_.HoldsRequests(backlog_));
+  policy_.OnPacketProcessed(128 * kKiB);
+  EXPECT_FALSE(HoldsRequests());
+  policy_.OnRequestsRead(32 * kKiB);
+  EXPECT_TRUE(HoldsRequests());
 }
 
 TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
@@ -185,61 +199,9 @@ TEST_F(Pressure, LargeMessagesThatEachFillAThinLinkForAMomentAreNoOverload) {
   for (int message = 0; message < 30; ++message) {
     Take(requests_ += kMiB, kMiB);
     Run(400ms);
-    EXPECT_LT(pressure_.pressed_for(), 500ms);
+    EXPECT_LT(gauge_.pressed_for(), 500ms);
   }
-}
-
-// A mate that is catching up, whose oldest batch gets older by `growth` in each millisecond.
-class CatchingUp : public testing::Test {
- protected:
-  void Run(Duration length, Duration growth) {
-    for (const AwakeTime end = now_ + length; now_ < end;) {
-      delay_ = std::max<Duration>(delay_ + growth, 0s);
-      pace_.Note(now_ += 1ms, delay_, /*round_trip=*/0s);
-    }
-  }
-
-  AwakeTime now_{1s};
-  Duration delay_{};
-  CatchUpPace pace_;
-};
-
-TEST_F(CatchingUp, NewWorkYieldsFromWhenItFallsBehindUntilItHasLongBeenPrompt) {
-  Run(100ms, 400us);
-  EXPECT_FALSE(pace_.paces());
-  Run(150ms, 400us);
-  EXPECT_TRUE(pace_.paces());
-  Run(300ms, -500us);
-  EXPECT_TRUE(pace_.paces());
-  Run(500ms, 0s);
-  EXPECT_FALSE(pace_.paces());
-}
-
-TEST_F(CatchingUp, NothingYieldsToOneThatGainsOnALongBacklog) {
-  delay_ = 2s;
-  for (int step = 0; step < 30; ++step) {
-    Run(50ms, -1ms);
-    EXPECT_FALSE(pace_.paces());
-  }
-}
-
-TEST_F(CatchingUp, NothingYieldsToOneThatStandsStill) {
-  Run(250ms, 400us);
-  ASSERT_TRUE(pace_.paces());
-  Run(110ms, 1ms);
-  EXPECT_FALSE(pace_.paces());
-}
-
-TEST_F(CatchingUp, NothingYieldsForAWhileAfterItHasNotHelped) {
-  Run(2s, 600us);
-  EXPECT_FALSE(pace_.paces());
-  delay_ = 0s;
-  Run(1s, 400us);
-  EXPECT_FALSE(pace_.paces());
-  delay_ = 0s;
-  Run(2s, 400us);
-  EXPECT_TRUE(pace_.paces());
 }
 
 }  // namespace
-}  // namespace hitless::replication
+}  // namespace hitless::flow

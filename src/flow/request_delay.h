@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace hitless::mailbox {
+namespace hitless::flow {
 
 // How long a library's requests wait before we read them, by the stamps that it puts among them. The two clocks are
 // never compared: it is how much more time has passed on ours than between the stamps.
@@ -33,4 +33,4 @@ class RequestDelay {
   Duration delay_{};
 };
 
-}  // namespace hitless::mailbox
+}  // namespace hitless::flow

@@ -5,9 +5,9 @@
 #include <array>
 
 #include "base/event_log.h"
-#include "node/load_controller.h"
+#include "flow/policy.h"
 
-namespace hitless::node {
+namespace hitless::flow {
 
 // Logs when a lasting overload begins and when it ends. A burst is not worth a line.
 class OverloadLog {
@@ -48,4 +48,4 @@ class OverloadLog {
   AwakeTime held_back_at_ = kLongAgoAwake;
 };
 
-}  // namespace hitless::node
+}  // namespace hitless::flow

@@ -1,8 +1,8 @@
-#include "mailbox/request_delay.h"
+#include "flow/request_delay.h"
 
 #include <gtest/gtest.h>
 
-namespace hitless::mailbox {
+namespace hitless::flow {
 namespace {
 
 TEST(RequestDelay, GrowsWhileWeReadMoreSlowlyThanTheLibraryWritesAndEndsWhenWeCatchUp) {
@@ -23,4 +23,4 @@ TEST(RequestDelay, NeitherAClockThatDriftsNorALibraryThatWasFrozenIsTakenForAWai
 }
 
 }  // namespace
-}  // namespace hitless::mailbox
+}  // namespace hitless::flow

@@ -1,8 +1,8 @@
-#include "node/overload_log.h"
+#include "flow/overload_log.h"
 
 #include <gmock/gmock.h>
 
-namespace hitless::node {
+namespace hitless::flow {
 namespace {
 
 class Overloads : public testing::Test, private EventLog {
@@ -41,4 +41,4 @@ TEST_F(Overloads, OneThatLastsIsLoggedOnceWithItsCauseAndSoIsItsEnd) {
 }
 
 }  // namespace
-}  // namespace hitless::node
+}  // namespace hitless::flow

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 
-namespace hitless::mailbox {
+namespace hitless::flow {
 
 // How many bytes of sends one library may have on their way to us, unread.
 //
@@ -56,4 +56,4 @@ class RequestWindow {
   std::optional<uint64_t> size_;
 };
 
-}  // namespace hitless::mailbox
+}  // namespace hitless::flow

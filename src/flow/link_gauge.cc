@@ -1,0 +1,62 @@
+#include "flow/link_gauge.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hitless::flow {
+namespace {
+
+constexpr Duration kLongestPeriod = 240ms;
+// Half of them, which is what requests get, cover a commit that waits for a loss to be mended each way.
+constexpr int kRoundTripsInPeriod = 6;
+constexpr int kPeriodsUntilRelieved = 4;
+
+constexpr double kLeastLimit = 128 * kKiB;
+constexpr double kGreatestLimit = 32 * kMiB;  // a period of 1.5 million messages a second
+
+}  // namespace
+
+double LinkGauge::Fill(size_t backlog) const {
+  return static_cast<double>(backlog) / std::clamp(acknowledged_per_period_, kLeastLimit, kGreatestLimit);
+}
+
+// At a steady rate this comes to that rate times the period. While the link has room, it doubles in each round trip.
+void LinkGauge::OnAcknowledged(AwakeTime awake, size_t bytes) {
+  const Duration passed = awake - std::exchange(acknowledged_at_, awake);
+  const double kept = Milliseconds(period_length_) / Milliseconds(period_length_ + passed);
+  acknowledged_per_period_ = (acknowledged_per_period_ + bytes) * kept;
+}
+
+Duration LinkGauge::Note(AwakeTime awake, const Reading& reading) {
+  period_length_ = std::min(kShortestPeriod + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod);
+  // One large message fills the backlog on any link. Only a slow one keeps it so.
+  period_.pressed |= Fill(reading.backlog) >= 0.5 && reading.delay >= period_length_ / 4;
+  period_.full |= Fill(reading.backlog) >= 1 && reading.delay >= period_length_ / 2;
+  longest_commit_ = std::max(longest_commit_, reading.delay);
+  if (awake - judged_at_ < period_length_) return 0s;
+
+  const AwakeTime began_at = std::exchange(judged_at_, awake);
+  const Period period = std::exchange(period_, {});
+  const Duration relief = kPeriodsUntilRelieved * period_length_;
+  full_since_ = period.full ? std::min(full_since_, began_at) : kNeverAwake;
+  if (!period.full) longest_commit_ = 0s;
+  if (!period.pressed) {
+    if (awake - pressed_until_ >= relief) pressed_since_ = kNeverAwake;
+    return 0s;
+  }
+  pressed_since_ = std::min(pressed_since_, began_at);
+  pressed_until_ = awake;
+  if (pressed_for() > 2 * relief) lasted_until_ = awake;
+  return awake - began_at;
+}
+
+Duration LinkGauge::full_for() const {
+  return std::max<Duration>(judged_at_ - std::min(full_since_, judged_at_) - excused(), 0s);
+}
+
+// They queue with the log, and one peer's window can be more than a thin link carries in the time that a commit has.
+bool LinkGauge::HasRoomForPacket(size_t queued) const {
+  return pressed_since_ == kNeverAwake || Fill(std::max(queued, period_.packet_bytes)) < 0.5;
+}
+
+}  // namespace hitless::flow

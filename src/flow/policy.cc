@@ -1,0 +1,191 @@
+#include "flow/policy.h"
+
+#include <cmath>
+
+#include "flow/link_gauge.h"
+
+namespace hitless::flow {
+namespace {
+
+constexpr Duration kSampleEvery = 5ms;
+constexpr Duration kSmoothOver = 100ms;
+
+// By the rate of packets. The rated load is 45,000 a second each way.
+constexpr double kHeavyRate = 90'000;
+constexpr double kRateOfLongestWaits = 2.5 * kHeavyRate;
+
+// By how long it will take to send the packets that wait.
+constexpr Duration kLongSendingBacklog = 10ms;
+constexpr Duration kLookAtBacklogEvery = 200us;
+
+constexpr size_t kGateLimit = 32 * kMiB;
+
+Duration OfMilliseconds(double count) { return std::chrono::duration_cast<Duration>(count * 1ms); }
+
+}  // namespace
+
+void Policy::OnWorkLoad(const WorkLoad& load) {
+  sends_owed_ += static_cast<double>(load.messages - work_.messages) - static_cast<double>(load.sends - work_.sends);
+  work_ = load;
+}
+
+void Policy::OnCommitLoad(const CommitLoad& load) {
+  commit_ = load;
+  HoldBack();
+}
+
+void Policy::OnRoleChanged() {
+  work_ = {.messages = work_.messages, .sends = work_.sends};
+  regulator_ = {};
+  input_wait_ms_ = 0;
+  OnCommitLoad({});
+}
+
+// A flood of packets that are answered at once may keep the backlog up for ever, so the engine still runs now and then.
+Instant Policy::BeginTurn(Instant now) {
+  constexpr Duration kLongestEnginePause = 20ms;
+  least_wait_ = std::min(least_wait_, PeersWait());
+  if (now - sampled_at_ >= kSampleEvery) Sample(now);
+  if (is_late()) late_at_ = now;
+  pace_.uses_threads = !is_starved();
+  pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
+  const Duration backlog = SendingBacklog();
+  const bool engine_is_owed = now - engine_ran_at_ > kLongestEnginePause && backlog < 16 * kLongSendingBacklog;
+  pauses_engine_ = backlog >= kLongSendingBacklog && !engine_is_owed;
+  if (!pauses_engine_) engine_ran_at_ = now;
+  HoldBack();
+  return backlog >= kLongSendingBacklog ? now + kLookAtBacklogEvery : kNever;
+}
+
+// What starved this node may follow the role, as a local application does. The role would then go back and forth.
+Processor Policy::ProcessorAt(Instant now) const {
+  constexpr Duration kBeforeTakingRoleBack = 10min;
+  const bool declines = host_.processor == Processor::kFree && now < handed_over_at_ + kBeforeTakingRoleBack;
+  return declines ? Processor::kBusy : host_.processor;
+}
+
+std::optional<Bottleneck> Policy::bottleneck() const {
+  using enum Bottleneck;
+  if (!allowance().limits() && pace_.requests != Pace::Requests::kOneReadNowAndThen) return std::nullopt;
+  return DisksFill() >= 0.5 ? kDisks : commit_.link_fill >= 0.5 && !is_late() ? kLink : kProcessor;
+}
+
+// What the peers' windows must answer for. A link's backlog is among it, unless requests have clearly made that.
+Duration Policy::PeersWait() const {
+  const double excess = RequestsOverShare() < 1.15 ? std::max(commit_.link_fill - 0.5, 0.0) : 0;
+  return OfMilliseconds(excess * Milliseconds(LinkGauge::kShortestPeriod)) +
+         std::max({AnswersWait(), work_.queued_wait, work_.deliveries_wait});
+}
+
+Duration Policy::SendingBacklog() const {
+  constexpr double kLeastSendingRate = 100'000;  // that any machine reaches
+  return OfMilliseconds(1000 * host_.unsent_packets / std::max(sending_rate_, kLeastSendingRate));
+}
+
+// One at the limit. It takes both time and bytes, so that one slow sync under a light load holds nobody back.
+double Policy::DisksFill() const {
+  return std::min(Milliseconds(commit_.wal_wait) / 160, static_cast<double>(commit_.wal_bytes) / (8 * kMiB));
+}
+
+// One if they have had just their share, which is in proportion to the peers' bytes.
+//
+// They always keep a little, since the commits that finish work are among them. Once they have waited, they get a send
+// for each message, which mostly leaves in the packet of that message's SACK. A link is paid by the byte, so there that
+// gains nothing, and only work that was taken on counts as waiting. The peers' timers come before all of that.
+double Policy::RequestsOverShare() const {
+  constexpr double kLeast = 1.0 / 6, kForCommits = 0.5, kMost = 2;
+  constexpr Duration kLongWait = 100ms, kLongWaitForLink = 300ms, kPeersAreAtRisk = 400ms;
+  constexpr double kFarBehind = 2;  // Only a mate that is catching up gets so far, and it must then gain on the log.
+  double share = kLeast;
+  if (commit_.link_fill >= 0.5) {
+    if (work_.applications_wait >= kLongWaitForLink && commit_.link_fill < kFarBehind) share = kMost;
+  } else if (host_.requests_wait >= kLongWait && AnswersWait() < kPeersAreAtRisk) {
+    share = sends_owed_ > 0 ? kMost : kForCommits;
+  }
+  return request_bytes_ / (share * packet_bytes_ + 1);
+}
+
+void Policy::Sample(Instant now) {
+  constexpr Duration kWaitMemory = 30ms;
+  const Duration passed = std::min<Duration>(now - std::exchange(sampled_at_, now), 1s);
+  const HostLoad then = std::exchange(sampled_, host_);
+  const auto rate = [&](double count, double before) {
+    return std::max(count - before, 0.0) * 1000 / Milliseconds(passed);
+  };
+  const double received = rate(host_.packets_received, then.packets_received);
+  const double left = rate(host_.packets_sent + then.unsent_packets, then.packets_sent + host_.unsent_packets);
+  const double kept = Kept(passed, kSmoothOver);
+  for (double* sum : {&request_bytes_, &packet_bytes_, &sends_owed_}) *sum *= kept;
+  if (received >= kHeavyRate) burst_at_ = now;
+  rate_ = std::lerp(std::max(received, rate(host_.packets_sent, then.packets_sent)), rate_, kept);
+  sending_rate_ = std::lerp(left, sending_rate_, kept);
+
+  // A queue that empties now and then is a burst's.
+  const Duration wait = std::exchange(least_wait_, Duration::max());
+  regulator_.Step(passed, wait, std::exchange(unsampled_bytes_, 0));
+  // Lingering spares only the cores, but under an allowance it also slows the peers that no window can.
+  const Duration peers_wait = allowance().limits() ? wait : std::min(wait, AnswersWait());
+  const Duration input_wait = std::min<Duration>(std::max(peers_wait, host_.requests_wait), 60ms);
+  input_wait_ms_ =
+      std::lerp(Milliseconds(input_wait), input_wait_ms_, Kept(std::min(passed, 2 * kSampleEvery), kWaitMemory));
+  Batch();
+}
+
+Duration Policy::GrowWithRate(double from_rate, Duration longest) const {
+  const double share = std::clamp((rate_ - from_rate) / (kRateOfLongestWaits - from_rate), 0.0, 1.0);
+  return std::chrono::duration_cast<Duration>(share * longest);
+}
+
+// Makes the work cheaper: messages share packets, and packets share system calls.
+void Policy::Batch() {
+  // Each round of input wakes the mate, an application and a packet thread, which costs as much as ten messages do.
+  // The end of a wait for more costs a wake-up too, so it pays only if more is likely to come.
+  constexpr double kRateWorthGathering = 4000;
+  pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
+  pace_.gather = rate_ < kRateWorthGathering ? 0s : OfMilliseconds(std::clamp(rate_ / 45'000, 0.25, 1.5));
+  // A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that. Under
+  // heavy load every peer has company for its packets anyway.
+  pace_.wait_for_company = pace_.heavy ? 0ms : 4ms;
+
+  // The further behind the node falls, the faster it gets. With a commit, the wait must stay under a timeout of 100 ms.
+  constexpr Duration kLongestRoutineWait = 25ms;
+  const double commit_ms =
+      std::max(commit_.link_fill * Milliseconds(LinkGauge::kShortestPeriod), Milliseconds(commit_.wal_wait));
+  const double longest_ms = std::clamp(60 - commit_ms, 25.0, 45.0);
+  pace_.linger =
+      std::max(OfMilliseconds(std::min(2 * (input_wait_ms_ - 4), longest_ms)), GrowWithRate(kHeavyRate, 3500us));
+  regulator_.SetLinger(pace_.linger);
+  // A SACK lingers too, and the peer waits for the sum.
+  pace_.extra_sack_delay =
+      std::clamp<Duration>(kLongestRoutineWait - pace_.linger, 0s, GrowWithRate(2 * kHeavyRate, 15ms));
+}
+
+void Policy::HoldBack() {
+  using enum Pace::Requests;
+  constexpr Duration kRequestsYieldAt = 4ms;
+  // Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
+  constexpr size_t kRationOnFullLink = 2 * kKiB;
+  const bool had_share = RequestsOverShare() >= 1;
+  const bool link_holds_requests = had_share && commit_.link_fill >= 0.5;
+  const Duration against_requests = had_share ? AnswersWait() : 0s;
+  const bool log_is_full = DisksFill() >= 1 || commit_.gate_bytes >= kGateLimit;
+  pace_.requests = link_holds_requests || log_is_full || against_requests >= 2 * kRequestsYieldAt ? kOneReadNowAndThen
+                   : against_requests >= kRequestsYieldAt                                         ? kOneReadInTurn
+                                                                                                  : kAll;
+  pace_.request_ration = link_holds_requests ? kRationOnFullLink : SIZE_MAX;
+
+  // Handshakes are answered at once, and would have all of the sending.
+  const Duration backlog = SendingBacklog();
+  pace_.congested = pauses_engine_ || commit_.link_fill >= 0.5 || DisksFill() >= 1.0 / 8;
+  pace_.defers_inits =
+      backlog >= kLongSendingBacklog / 2 || pace_.congested || std::max(AnswersWait(), work_.deliveries_wait) >= kLate;
+  pace_.rations_handshakes = backlog >= 2 * kLongSendingBacklog;
+  // With the gate shut for this long, timers would only add retransmissions of what has not left.
+  pace_.runs_engine = !saving_ && !pauses_engine_ && commit_.gate_bytes < 2 * kGateLimit;
+  pace_.processes_packets = !saving_ && !log_is_full && !(commit_.packets_yield && commit_.link_fill >= 1);
+  // What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
+  pace_.reads_input =
+      !saving_ && backlog < (host_.threads_wait >= kLongSendingBacklog / 2 ? 1 : 8) * kLongSendingBacklog;
+}
+
+}  // namespace hitless::flow

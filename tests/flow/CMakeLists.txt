@@ -1,0 +1,1 @@
+hitless_unit_tests(flow hitless_flow)

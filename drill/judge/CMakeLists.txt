@@ -2,7 +2,8 @@
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 include_directories(${PROJECT_SOURCE_DIR}/drill ${PROJECT_SOURCE_DIR}/reference-peer)
 
-add_executable(hitless-capture capture/digester.cc capture/main.cc capture/ring.cc capture/vantage.cc)
+add_executable(hitless-capture capture/digester.cc capture/main.cc capture/ring.cc capture/rings.cc
+                               capture/vantage.cc)
 target_link_libraries(hitless-capture PRIVATE hitless_wire absl::flat_hash_map CLI11::CLI11 PkgConfig::pcap PkgConfig::xxhash)
 
 foreach(file page.html style.css plot.js report.js)

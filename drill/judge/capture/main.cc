@@ -8,7 +8,7 @@
 #include <iostream>
 #include <optional>
 
-#include "judge/capture/ring.h"
+#include "judge/capture/rings.h"
 #include "wire/gso_batch.h"
 
 namespace hitless::judge {
@@ -54,20 +54,18 @@ class PcapFile {
   std::unique_ptr<pcap_dumper_t, decltype(&pcap_dump_close)> dumper_{nullptr, pcap_dump_close};
 };
 
-int64_t NowNs() { return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count(); }
-
 void Capture(const Options& options) {
   std::ofstream out(options.out, std::ios::binary);
   std::optional<PcapFile> pcap;
   if (!options.pcap.empty()) pcap.emplace(options.pcap);
-  Ring ring(
+  Rings rings(
       options.udp_port != 0 ? AtPeers(options.machines, options.udp_port) : InSwitch(options.machines, options.peers),
       options.ring_mebibytes);
   Digester digester;
   if (!options.rogue.empty()) digester.Ignore(options.rogue);
   std::vector<Sighting>& sightings = digester.sightings();
   const auto write = [&] {
-    if (const uint32_t dropped = ring.TakeDropCount(); dropped != 0) {
+    if (const uint32_t dropped = rings.TakeDropCount(); dropped != 0) {
       sightings.push_back({.time_ns = NowNs(), .kind = Sighting::Kind::kDropped, .dropped = dropped});
     }
     out.write(reinterpret_cast<const char*>(sightings.data()),
@@ -75,21 +73,18 @@ void Capture(const Options& options) {
     if (!out.flush()) throw std::runtime_error("cannot write " + options.out);
     sightings.clear();
   };
-  int64_t latest_ns = 0;
-  const auto copy_block = [&] {
-    const bool any = ring.ReadBlock([&](const Frame& frame) {
-      latest_ns = frame.time_ns;
+  const auto copy_some = [&] {
+    rings.Read([&](const Frame& frame) {
       digester.Digest(frame);
       if (pcap) pcap->Write(frame);
     });
     write();
-    return any;
   };
   write();
   std::cout << "ready" << std::endl;
-  while (stopping == 0) copy_block();
+  while (stopping == 0) copy_some();
   const int64_t stopped_ns = NowNs();
-  while (copy_block() && latest_ns < stopped_ns) continue;  // What entered before the signal is still in the ring.
+  while (rings.read_until_ns() < stopped_ns) copy_some();  // What entered before the signal is still in the rings.
   sightings.push_back({.time_ns = stopped_ns, .kind = Sighting::Kind::kEnd});
   write();
 }
@@ -108,7 +103,7 @@ int main(int argc, char** argv) {
                       "Stand on the peers' machine: the gateway's UDP port. --machine then takes addresses");
   app.add_option("--rogue", options.rogue, "Leave out what is sent to this address");
   app.add_option("--pcap", options.pcap, "Also write every frame to this pcap file");
-  app.add_option("--ring-mib", options.ring_mebibytes, "The size of the ring")->capture_default_str();
+  app.add_option("--ring-mib", options.ring_mebibytes, "The size of the rings together")->capture_default_str();
   CLI11_PARSE(app, argc, argv);
   for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { hitless::judge::stopping = 1; });
   try {

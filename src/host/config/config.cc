@@ -45,7 +45,8 @@ void ReadProcess(Section& file, Config& config) {
   }
   config.threads = std::min(CountCores(), kMostThreadsByDefault);
   config.threads_given = file.Read("threads", config.threads, 1, kMaxThreads);
-  config.node.shards = config.threads;
+  // With two for each thread, one that comes late to a fork does not hold up the rest.
+  config.node.shards = config.threads == 1 ? 1 : std::min<unsigned>(2 * config.threads, sctp::ShardHost::kMostShards);
   file.Read("always_parallel", config.node.always_forks);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});

@@ -10,7 +10,7 @@
 namespace hitless::host {
 namespace {
 
-constexpr Duration kTick = 250us;
+constexpr Duration kTick = 500us;
 // A worker that has been called and has not come by then gets no core, and another is called.
 constexpr Duration kLongestWakeUp = 1ms;
 constexpr Duration kForkPerThread = 60us;

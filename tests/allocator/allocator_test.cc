@@ -131,7 +131,7 @@ TEST(Allocator, LargeMessagesOfAwkwardSizesTakeLittleMoreThanTheirCharge) {
   };
   for (size_t size = 2048; size <= kMiB; size *= 2) {
     const sctp::Message message{Payload(Bytes(size))};
-    sctp::SendQueue queue({.next_ssn = {{}}}, /*fragment_size=*/1444);
+    sctp::SendQueue queue({.next_ssn = sctp::SsnByStream(1)}, /*fragment_size=*/1444);
     ASSERT_TRUE(queue.Push({.message = message}));
     EXPECT_LT(allocated(queue.sends().front().send.message.payload), 1.1 * sctp::Charge(size));
     mailbox::Delivery(mailbox::Received{{}, message})

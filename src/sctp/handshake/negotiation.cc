@@ -111,10 +111,8 @@ void Accept(Image& image, const Context& context, const Offer& offer, uint16_t u
   }
   // RFC 9260, 5.1.1.
   image.inbound.received = ReceivedTsns(FirstLap(offer.initial_tsn));
-  image.inbound.next_ssn.resize(std::min<size_t>(image.inbound.next_ssn.size(), offer.outbound_streams));
-  image.outbound.next_ssn.resize(std::min<size_t>(image.outbound.next_ssn.size(), offer.inbound_streams));
-  image.inbound.next_ssn.shrink_to_fit();
-  image.outbound.next_ssn.shrink_to_fit();
+  image.inbound.next_ssn.LimitTo(offer.outbound_streams);
+  image.outbound.next_ssn.LimitTo(offer.inbound_streams);
 }
 
 }  // namespace hitless::sctp

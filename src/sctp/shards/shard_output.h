@@ -34,6 +34,7 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
 
   void Record(const Fact& fact) override;
   bool RecordIfItFits(const Fact& fact) override;
+  FormatLevel format() const override { return outlets_.recorder.format(); }
   void Send(const Datagram& datagram) override { sink_->Send(datagram); }
   void SendAfterBarrier(const Datagram& datagram) override { sink_->SendAfterBarrier(datagram); }
   GateMark MarkTurn() override { return sink_->MarkTurn(); }

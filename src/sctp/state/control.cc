@@ -52,7 +52,8 @@ bool Control::HasLocalAddress(const IpAddress& ip) const {
 }
 
 uint16_t Control::UdpPortOf(const IpAddress& local, const IpAddress& remote) const {
-  const std::optional<size_t> place = PlaceOfTranslatedPort(*this, local, remote);
+  const bool has_any = addresses.translated != TranslatedPorts{};
+  const std::optional<size_t> place = has_any ? PlaceOfTranslatedPort(*this, local, remote) : std::nullopt;
   const uint16_t translated = place ? addresses.translated.ports[*place] : 0;
   return translated != 0 ? translated : addresses.list[addresses.IndexOf(remote).value()].udp_port;
 }

@@ -243,6 +243,13 @@ class Recorder {
     Record(fact);
     return true;
   }
+  // That is in force for the facts that it takes.
+  virtual FormatLevel format() const { return kOldestFormat; }
+
+  void RecordOpened(Image image) {
+    image.EncodeFor(format());
+    Record(Opened{std::move(image)});
+  }
 };
 
 // The first fact of a new lineage.

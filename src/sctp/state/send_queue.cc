@@ -6,7 +6,7 @@ namespace hitless::sctp {
 
 bool OutboundPosition::IsValid() const {
   return IsPlausible(acknowledged) && IsPlausible(next) && acknowledged < horizon && horizon <= next &&
-         horizon - acknowledged.next() <= kMaxOutstandingTsns && next_ssn.size() <= UINT16_MAX;
+         horizon - acknowledged.next() <= kMaxOutstandingTsns && next_ssn.IsValid();
 }
 
 bool SendQueue::Fits(const Message& message) const {
@@ -22,10 +22,7 @@ Tsn SendQueue::EndOf(const QueuedSend& queued) const {
 bool SendQueue::Push(const Send& send) {
   if (!Fits(send.message)) return false;
   QueuedSend queued{.send = send, .first_tsn = position_.next};
-  if (!send.message.unordered) {
-    Ssn& next_ssn = position_.next_ssn[send.message.stream];
-    queued.ssn = std::exchange(next_ssn, next_ssn.next());
-  }
+  if (!send.message.unordered) queued.ssn = position_.next_ssn.Advance(send.message.stream);
   position_.next = EndOf(queued);
   if (!send.is_relayed()) position_.last_queued = send.number;
   bytes_ += Charge(send.message.payload.size());

@@ -111,7 +111,9 @@ void Snapshot::EnsureImage(AssociationId id) {
 void Snapshot::RestateImage(const Tcb& tcb, Part& part, Recorder& out) const {
   PrefetchMembers(&tcb, &tcb + 1);
   part.restated.insert(tcb.id);
-  tcb.CopyTo(std::get<ImageRestated>(part.image).image);
+  Image& image = std::get<ImageRestated>(part.image).image;
+  tcb.CopyTo(image);
+  image.EncodeFor(out_.format());
   out.Record(part.image);
   const std::span<const PeerAsconf> earlier = store_.EarlierAsconfsOf(tcb.id);
   for (const PeerAsconf& each : earlier) out.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});

@@ -69,7 +69,7 @@ class Store {
   bool Takes(AssociationId id, std::string_view application, uint16_t stream) const {
     const Tcb* const tcb = table_.Find(id);
     return tcb && tcb->state == State::kEstablished && tcb->application == application &&
-           stream < tcb->outbound_streams;
+           stream < tcb->outbound.position().next_ssn.size();
   }
   // Otherwise none holds twice its buffer.
   bool has_long_send_queues() const { return totals_.long_send_queues > 0; }

@@ -85,10 +85,7 @@ Tcb* Store::TouchIfUp(AssociationId id, StorePart* part) {
 }
 
 void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
-  if (!message.unordered) {
-    Ssn& next_ssn = tcb.inbound.next_ssn[message.stream];
-    next_ssn = next_ssn.next();
-  }
+  if (!message.unordered) tcb.inbound.next_ssn.Advance(message.stream);
   NoteProtocol(tcb, message);
   PeerUsage& peer = UsageOf(tcb, part);
   ++peer.counters.messages_received;

@@ -27,8 +27,12 @@ struct Image {
   OutboundPosition outbound;
 
   bool IsValid() const {
-    return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.size() <= UINT16_MAX &&
+    return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.IsValid() &&
            outbound.IsValid();
+  }
+  void EncodeFor(FormatLevel format) {
+    inbound.next_ssn.EncodeFor(format);
+    outbound.next_ssn.EncodeFor(format);
   }
   static void Fields(auto& self, auto&& visit) {
     std::array<uint8_t, 10> unused{};
@@ -50,7 +54,6 @@ struct PerCopy {
 struct Tcb : Control {
   explicit Tcb(const Image& image)
       : Control(image.control),
-        outbound_streams(static_cast<uint16_t>(image.outbound.next_ssn.size())),
         inbound(image.inbound),
         outbound(image.outbound, max_fragment_size()) {}
 
@@ -78,7 +81,6 @@ struct Tcb : Control {
 
   AccountTie account;
   PerCopy<uint32_t> place;  // in its table
-  uint16_t outbound_streams;
   uint8_t buffer_bits = std::bit_width(group.send_buffer);
   bool has_long_send_queue = false;  // Its size needs more bits than that.
   ReassemblyQueue held;
@@ -90,10 +92,9 @@ struct Tcb : Control {
 
 // Neither side has had a message acknowledged, so the peer may not even have finished its handshake.
 inline bool HasCarriedNothing(const Tcb& tcb) {
-  const auto is_first = [](Ssn ssn) { return ssn == Ssn{}; };
   const OutboundPosition& outbound = tcb.outbound.position();
-  return outbound.last_confirmed == RequestNumber{} && std::ranges::all_of(tcb.inbound.next_ssn, is_first) &&
-         (tcb.outbound.bytes() > 0 || std::ranges::all_of(outbound.next_ssn, is_first));  // Nor a relayed one.
+  return outbound.last_confirmed == RequestNumber{} && tcb.inbound.next_ssn.AreAllFirst() &&
+         (tcb.outbound.bytes() > 0 || outbound.next_ssn.AreAllFirst());  // Nor a relayed one.
 }
 
 }  // namespace hitless::sctp

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
+#include "sctp/types/ssn_by_stream.h"
 #include "wire/types.h"
 
 namespace hitless::sctp {
@@ -10,9 +9,6 @@ namespace hitless::sctp {
 using Tsn = Strong<struct UnwrappedTsnTag, uint64_t>;
 using wire::Ssn;
 using wire::VerificationTag;
-
-// With no more streams than most associations have, it needs no memory of its own.
-using SsnByStream = absl::InlinedVector<Ssn, 16>;
 
 // The consecutive TSNs of one message (RFC 9260, 6.9).
 struct Extent {

@@ -61,6 +61,11 @@ class Association {
   bool CanSkipFlush();
   // Asks the cache for all of it that a steady association uses.
   void Prefetch() const { PrefetchMembers(this, &heartbeats_); }
+  // The next step, for a Flush.
+  void PrefetchQueues() const {
+    sender_.PrefetchQueues();
+    tcb_.account->Prefetch();
+  }
   void PrefetchWindow() const { receiver_.PrefetchWindow(); }
 
   const Tcb& tcb() const { return tcb_; }

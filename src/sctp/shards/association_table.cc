@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "sctp/containers/pipeline.h"
+
 namespace hitless::sctp {
 namespace {
 
@@ -87,27 +89,22 @@ void AssociationTable::Send(AssociationId id, sctp::Send send) {
 void AssociationTable::Send(std::unique_ptr<Sends> sends) {
   if (deals_) return Deal(std::move(sends));
   const std::span<const AssociationId> ids = sends->ids;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (index % kLookAhead == 0) ExpectSends(ids.subspan(index, std::min(kLookAhead, ids.size() - index)));
+  const auto with_id = [&](void (Shard::*hint)(AssociationId) const) {
+    return [=, this](size_t index) { (ShardFor(ids[index]).*hint)(ids[index]); };
+  };
+  const auto send = [&](size_t index) {
     const bool takes = store_.Takes(ids[index], sends->application, sends->all[index].stream);
     takes ? Send(ids[index], sends->Make(index)) : sends->Return(index);
-  }
+    return true;
+  };
+  Pipeline(ids.size(), send, with_id(&Shard::ExpectLookup), with_id(&Shard::ExpectSend),
+           with_id(&Shard::ExpectSendsSlot));
 }
 
 void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
   for (const Tcb* tcb : tcbs) tcb->PrefetchForPacket();
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    LookAhead<const Tcb> own;
-    for (const Tcb* tcb : tcbs) own.Add(IndexFor(tcb->id) == index ? tcb : nullptr);
-    shards_[index]->ExpectPackets(own);
-  }
-}
-
-void AssociationTable::ExpectSends(std::span<const AssociationId> ids) const {
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    absl::InlinedVector<AssociationId, kLookAhead> own;
-    std::ranges::copy_if(ids, std::back_inserter(own), [&](auto id) { return IndexFor(id) == index; });
-    shards_[index]->ExpectSends(own);
+  for (const auto hint : {&Shard::ExpectPacket, &Shard::ExpectPacketsAssociation, &Shard::ExpectPacketsChunks}) {
+    for (const Tcb* tcb : tcbs) (ShardFor(tcb->id).*hint)(*tcb);
   }
 }
 

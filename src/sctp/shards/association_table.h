@@ -69,7 +69,6 @@ class AssociationTable final : private Shard::Owner {
   void Report(const Tcb& tcb, const Ending& ending) const;
   // Returns when to be called again.
   Instant LendMemory();
-  void ExpectSends(std::span<const AssociationId> ids) const;
   void Deal(std::unique_ptr<Sends> sends);
   void RunForked(std::optional<Duration> linger);
 

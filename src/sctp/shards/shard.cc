@@ -1,6 +1,6 @@
 #include "sctp/shards/shard.h"
 
-#include "sctp/containers/prefetch.h"
+#include "sctp/containers/pipeline.h"
 #include "sctp/multihoming/learning.h"
 #include "sctp/multihoming/round_trip_samples.h"
 
@@ -114,55 +114,33 @@ const Association* Shard::Find(AssociationId id) const {
   return entry ? &entry->association : nullptr;
 }
 
-void Shard::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
-  const TcbTable& table = context_.store.table();
-  for (const Tcb* tcb : tcbs) {
-    entries_.Prefetch(tcb->id);
-    table.ExpectId(tcb->id);
-    tcb->outbound.PrefetchEnds();
-    PrefetchLine(tcb->account.account.get());
-  }
-  LookAhead<const Entry> entries;
-  for (const Tcb* tcb : tcbs) {
-    if (const Entry* const entry = entries_.Find(tcb->id); entries.Add(entry)) entry->Prefetch();
-    tcb->outbound.PrefetchOldestPayloads();
-  }
-  for (const Entry* entry : entries) entry->association.sender().outstanding().Prefetch();
+void Shard::ExpectLookup(AssociationId id) const {
+  context_.store.table().ExpectId(id);
+  entries_.Prefetch(id);
 }
 
-void Shard::ExpectSends(std::span<const AssociationId> ids) const {
-  const TcbTable& table = context_.store.table();
-  for (const AssociationId id : ids) {
-    table.ExpectId(id);
-    entries_.Prefetch(id);
-  }
-  LookAhead<const Tcb> tcbs;
-  for (const AssociationId id : ids) {
-    if (const Tcb* const tcb = table.Find(id); tcbs.Add(tcb)) tcb->PrefetchForFact();
-    PrefetchLine(entries_.Find(id));
-  }
-  for (const Tcb* tcb : tcbs) {
-    tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
-  }
+void Shard::ExpectPacket(const Tcb& tcb) const {
+  ExpectLookup(tcb.id);
+  tcb.outbound.PrefetchEnds();
+  tcb.account->Prefetch();
 }
 
-void Shard::ExpectQueued() const {
-  const TcbTable& table = context_.store.table();
-  const size_t count = std::min(queue_.size(), kLookAhead);
-  for (size_t i = 0; i < count; ++i) {
-    table.ExpectId(queue_[i].id);
-    entries_.Prefetch(queue_[i].id);
-  }
-  LookAhead<const Entry> entries;
-  for (size_t i = 0; i < count; ++i) {
-    if (const Entry* const entry = entries_.Find(queue_[i].id); entries.Add(entry)) entry->Prefetch();
-    if (const Tcb* const tcb = table.Find(queue_[i].id)) tcb->PrefetchForPacket();
-  }
-  for (const Entry* entry : entries) {
-    entry->association.sender().PrefetchQueues();
-    PrefetchLine(entry->association.tcb().account.account.get());
-  }
-  for (const Entry* entry : entries) entry->association.sender().PrefetchUnsent();
+void Shard::ExpectPacketsAssociation(const Tcb& tcb) const {
+  if (const Entry* const entry = entries_.Find(tcb.id)) entry->Prefetch();
+  tcb.outbound.PrefetchOldestPayloads();
+}
+
+void Shard::ExpectPacketsChunks(const Tcb& tcb) const {
+  if (const Entry* const entry = entries_.Find(tcb.id)) entry->association.sender().outstanding().Prefetch();
+}
+
+void Shard::ExpectSend(AssociationId id) const {
+  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->PrefetchForFact();
+  PrefetchLine(entries_.Find(id));
+}
+
+void Shard::ExpectSendsSlot(AssociationId id) const {
+  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->outbound.PrefetchNextSlot();
 }
 
 void Shard::Enqueue(Entry& entry, AssociationId id) {
@@ -190,25 +168,47 @@ Instant Shard::NextDelayedSack() const {
   return delayed_sacks_.empty() ? kNever : wheel_.RoundUp(delayed_sacks_.front().due_at);
 }
 
+size_t Shard::CountDue(Duration linger) const {
+  size_t due = 0;
+  while (due < std::min(queue_.size(), kAssociationsPerTurn) && queue_[due].since + linger <= context_.now) ++due;
+  return due;
+}
+
 void Shard::Flush(Duration linger) {
   EnqueueDue();
   EnqueueDelayedSacks();
   const uint64_t& packets = context_.counters.packets_sent;
   const uint64_t packet_limit = packets + kPacketsPerTurn;
-  const size_t queued = std::min(queue_.size(), kAssociationsPerTurn);
   sends_returned_ = 0;
-  for (size_t done = 0; done < queued && packets < packet_limit && sends_returned_ < kSendsReturnedPerTurn; ++done) {
-    if (queue_.front().since + linger > context_.now) break;
-    if (done % kLookAhead == 0) ExpectQueued();
-    Entry* const entry = entries_.Find(queue_.PopFront().id);
-    if (!entry) continue;
-    const Tcb& tcb = entry->association.tcb();
-    const auto flush = [this, entry, linger, packet_limit] {
-      if (context_.counters.packets_sent < packet_limit) return FlushOne(*entry, linger > 0ms);
-      again_.push_back(entry->association.tcb().id);
+  size_t done = 0;
+  const auto id_at = [&](size_t index) { return queue_[index - done].id; };
+  const auto with_entry = [&](auto hint) {
+    return [&, hint](size_t index) {
+      if (const Entry* const entry = entries_.Find(id_at(index))) hint(*entry);
     };
-    context_.is_forked() && NeedsLoop(tcb) ? context_.referrals.Add(tcb.id, flush) : flush();
-  }
+  };
+  Pipeline(
+      CountDue(linger),
+      [&](size_t) {
+        FlushNext(linger, packet_limit);
+        ++done;
+        return packets < packet_limit && sends_returned_ < kSendsReturnedPerTurn;
+      },
+      [&](size_t index) { ExpectLookup(id_at(index)); }, with_entry([](const Entry& entry) { entry.Prefetch(); }),
+      with_entry([](const Entry& entry) { entry.association.tcb().PrefetchForPacket(); }),
+      with_entry([](const Entry& entry) { entry.association.PrefetchQueues(); }),
+      with_entry([](const Entry& entry) { entry.association.sender().PrefetchUnsent(); }));
+}
+
+void Shard::FlushNext(Duration linger, uint64_t packet_limit) {
+  Entry* const entry = entries_.Find(queue_.PopFront().id);
+  if (!entry) return;
+  const Tcb& tcb = entry->association.tcb();
+  const auto flush = [this, entry, linger, packet_limit] {
+    if (context_.counters.packets_sent < packet_limit) return FlushOne(*entry, linger > 0ms);
+    again_.push_back(entry->association.tcb().id);
+  };
+  context_.is_forked() && NeedsLoop(tcb) ? context_.referrals.Add(tcb.id, flush) : flush();
 }
 
 void Shard::FlushOne(Entry& entry, bool lingering) {

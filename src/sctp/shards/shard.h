@@ -39,8 +39,13 @@ class alignas(kCacheLine) Shard {
   void OnWindowOpened(AssociationId id);
   const Association* Find(AssociationId id) const;
   void Erase(AssociationId id) { entries_.Erase(id); }
-  void ExpectPackets(const LookAhead<const Tcb>& tcbs) const;
-  void ExpectSends(std::span<const AssociationId> ids) const;
+  // The steps of a Pipeline, for one of its own associations. The first serves all, and a packet's follow its TCB.
+  void ExpectLookup(AssociationId id) const;
+  void ExpectPacket(const Tcb& tcb) const;
+  void ExpectPacketsAssociation(const Tcb& tcb) const;
+  void ExpectPacketsChunks(const Tcb& tcb) const;
+  void ExpectSend(AssociationId id) const;
+  void ExpectSendsSlot(AssociationId id) const;
   void Flush(Duration linger);
   // When to be flushed again. It is for the loop, after each Flush.
   Instant EndTurn(Duration linger);
@@ -119,7 +124,8 @@ class alignas(kCacheLine) Shard {
   void EnqueueDue();
   void EnqueueDelayedSacks();
   Instant NextDelayedSack() const;
-  void ExpectQueued() const;
+  size_t CountDue(Duration linger) const;
+  void FlushNext(Duration linger, uint64_t packet_limit);
   void FlushOne(Entry& entry, bool lingering);
   void Schedule(Entry& entry, bool lingering);
 
@@ -131,7 +137,7 @@ class alignas(kCacheLine) Shard {
 
   // shard_packets.cc
   void TakePackets(const DealtPackets& dealt);
-  void FindAddressees(std::span<OwnPacket> packets) const;
+  void ListOwn(const DealtPackets& dealt);
   // Returns false, having done nothing, for one that needs the loop.
   bool Take(const OwnPacket& packet);
   bool MayTakePacketsOf(const Tcb& tcb);

@@ -1,5 +1,6 @@
 // A shard's work under heavy load. It makes no decision of its own: it only puts off the calls of shard.cc.
 
+#include "sctp/containers/pipeline.h"
 #include "sctp/shards/shard.h"
 
 namespace hitless::sctp {
@@ -31,8 +32,8 @@ void Shard::DoReferred() {
 }
 
 bool Shard::NeedsLoop(const Tcb& tcb) const {
-  const Entry* const entry = entries_.Find(tcb.id);
-  const bool is_tied = entry && context_.common.memory.has_borrowers() && entry->association.is_tied_to_others();
+  const Entry* const entry = context_.common.memory.has_borrowers() ? entries_.Find(tcb.id) : nullptr;
+  const bool is_tied = entry && entry->association.is_tied_to_others();
   return is_tied || context_.referrals.Has(tcb.id) || output_.IsAwaitedBySnapshot(tcb);
 }
 
@@ -49,20 +50,27 @@ void Shard::OpenWindows(std::span<const WindowRefund> refunds) {
 }
 
 void Shard::TakeDealtSends() {
-  for (const DealtSend& send : dealt_sends_) PrefetchMembers(&send.outgoing(), &send.outgoing() + 1);
-  for (std::span<const DealtSend> rest = dealt_sends_; !rest.empty();) {
-    const auto some = rest.first(std::min(kLookAhead, rest.size()));
-    rest = rest.subspan(some.size());
-    absl::InlinedVector<AssociationId, kLookAhead> ids;
-    for (const DealtSend& send : some) {
-      const ByteView start = send.outgoing().payload.first(std::min(send.outgoing().payload.size(), kKiB));
-      PrefetchMembers(start.data(), start.data() + start.size());
-      if (const AssociationId id = send.outgoing().association; context_.store.table().ShardOf(id, shards_) == index_)
-        ids.push_back(id);
-    }
-    ExpectSends(ids);
-    for (const DealtSend& send : some) Take(send);
-  }
+  const auto outgoing = [&](size_t index) -> const Outgoing& { return dealt_sends_[index].outgoing(); };
+  // Another shard may be changing the association of one that is not ours.
+  const auto with_id = [&](void (Shard::*hint)(AssociationId) const) {
+    return [=, this](size_t index) {
+      const AssociationId id = outgoing(index).association;
+      if (context_.store.table().ShardOf(id, shards_) == index_) (this->*hint)(id);
+    };
+  };
+  Pipeline(
+      dealt_sends_.size(),
+      [&](size_t index) {
+        Take(dealt_sends_[index]);
+        return true;
+      },
+      [&](size_t index) { PrefetchMembers(&outgoing(index), &outgoing(index) + 1); },
+      [&](size_t index) {
+        ExpectLookup(outgoing(index).association);
+        const ByteView start = outgoing(index).payload.first(std::min(outgoing(index).payload.size(), kKiB));
+        PrefetchMembers(start.data(), start.data() + start.size());
+      },
+      with_id(&Shard::ExpectSend), with_id(&Shard::ExpectSendsSlot));
 }
 
 // One that is another shard's was not up when it was dealt.

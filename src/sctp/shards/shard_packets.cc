@@ -1,7 +1,8 @@
 // A forked shard's packets. It takes those that concern only their own association, and leaves the others to the loop.
 
+#include "sctp/containers/pipeline.h"
 #include "sctp/shards/shard.h"
-#include "sctp/types/addresses.h"
+#include "sctp/types/packet_list.h"
 
 namespace hitless::sctp {
 namespace {
@@ -10,6 +11,12 @@ namespace {
 constexpr size_t kMostHeldForShard = 16 * kKiB;
 // So the loop hears of a small peer once in many packets, and not for each.
 constexpr Duration kWorthCharging = 250us;
+
+// No association has that of a runt.
+uint64_t KeyOf(const Datagram& datagram) {
+  if (datagram.packet.size() < wire::CommonHeader::kSize) return 0;
+  return Incoming{datagram.route, wire::CommonHeader::Read(datagram.packet)}.identity().key();
+}
 
 bool ChangesOnlyItsAssociation(const Tcb& tcb, const wire::Chunks& chunks) {
   using enum wire::ChunkType;
@@ -26,44 +33,42 @@ bool ChangesOnlyItsAssociation(const Tcb& tcb, const wire::Chunks& chunks) {
 }  // namespace
 
 void Shard::TakePackets(const DealtPackets& dealt) {
-  for (const DealtPackets::Batch& batch : dealt.batches) batch.packets->PrefetchMarks();
-  std::vector<OwnPacket>& own = reading_.own;
-  for (size_t batch = 0; batch < dealt.batches.size(); ++batch) {
-    const SortedPackets& packets = *dealt.batches[batch].packets;
-    SortedPackets::ForEach(packets.OfShard(index_, shards_), [&](size_t index) {
-      const Datagram* const datagram = &packets.datagrams()[index];
-      PrefetchMembers(datagram, datagram + 1);
-      own.push_back(
-          {datagram, nullptr, {static_cast<uint32_t>(batch), static_cast<uint8_t>(index)}, packets.arrival(index)});
-    });
-  }
-  for (std::span<OwnPacket> rest = own; !rest.empty();) {
-    const std::span<OwnPacket> some = rest.first(std::min(kLookAhead, rest.size()));
-    rest = rest.subspan(some.size());
-    FindAddressees(some);
-    for (const OwnPacket& packet : some) {
-      if (!Take(packet)) Leave(packet);
-    }
-  }
-  own.clear();
+  ListOwn(dealt);
+  const std::span<OwnPacket> own = reading_.own;
+  const TcbTable& table = context_.store.table();
+  const auto with_tcb = [&](void (Shard::*hint)(const Tcb&) const) {
+    return [=, this](size_t index) {
+      if (own[index].tcb) (this->*hint)(*own[index].tcb);
+    };
+  };
+  Pipeline(
+      own.size(),
+      [&](size_t index) {
+        if (!Take(own[index])) Leave(own[index]);
+        return true;
+      },
+      [&](size_t index) { PrefetchPacket(*own[index].datagram); },
+      [&](size_t index) { table.ExpectKey(KeyOf(*own[index].datagram)); },
+      [&](size_t index) {
+        if ((own[index].tcb = table.FindByKey(KeyOf(*own[index].datagram)))) own[index].tcb->PrefetchForPacket();
+      },
+      with_tcb(&Shard::ExpectPacket), with_tcb(&Shard::ExpectPacketsAssociation),
+      with_tcb(&Shard::ExpectPacketsChunks));
+  reading_.own.clear();
   reading_.left_tags.clear();
   reading_.spent.clear();
 }
 
-void Shard::FindAddressees(std::span<OwnPacket> packets) const {
-  const TcbTable& table = context_.store.table();
-  for (const OwnPacket& packet : packets) PrefetchPacket(*packet.datagram);
-  std::array<uint64_t, kLookAhead> keys{};
-  for (size_t i = 0; i < packets.size(); ++i) {
-    const Datagram& datagram = *packets[i].datagram;
-    if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
-    table.ExpectKey(keys[i] = Incoming{datagram.route, wire::CommonHeader::Read(datagram.packet)}.identity().key());
+void Shard::ListOwn(const DealtPackets& dealt) {
+  for (const DealtPackets::Batch& batch : dealt.batches) batch.packets->PrefetchMarks();
+  for (uint32_t batch = 0; batch < dealt.batches.size(); ++batch) {
+    const SortedPackets& packets = *dealt.batches[batch].packets;
+    SortedPackets::ForEach(packets.OfShard(index_, shards_), [&](size_t index) {
+      const Datagram* const datagram = &packets.datagrams()[index];
+      PrefetchMembers(datagram, datagram + 1);
+      reading_.own.push_back({datagram, nullptr, {batch, static_cast<uint8_t>(index)}, packets.arrival(index)});
+    });
   }
-  LookAhead<const Tcb> tcbs;
-  for (size_t i = 0; i < packets.size(); ++i) {
-    if (tcbs.Add(packets[i].tcb = table.FindByKey(keys[i]))) packets[i].tcb->PrefetchForPacket();
-  }
-  ExpectPackets(tcbs);
 }
 
 // The loop also gets whatever is wrong with a packet, so that it is judged in one place.

@@ -58,17 +58,17 @@ std::vector<CountedPeer> PeerAccounts::UnreplicatedCounters() const {
 // A follower that is catching up may not know an unnamed peer yet. The end of its snapshot has those counters.
 void PeerAccounts::Restate(const CountedPeer& peer) {
   if (!peer.name.empty() && !Find(peer.name))
-    by_name_[peer.name] = std::make_shared<PeerAccount>(PeerAccount{.peer = {.name = peer.name}});
+    by_name_[peer.name] = std::make_shared<PeerAccount>(PeerAccount{.peer = {.name = peer.name}, .number = opened_++});
   if (PeerAccount* const account = peer.name.empty() ? Find(peer.origin) : Find(peer.name))
     account->restated = account->counters = peer.counters;
 }
 
 AccountTie PeerAccounts::Join(const Affiliation& peer) {
   std::shared_ptr<PeerAccount>& account = peer.name.empty() ? by_address_[peer.origin] : by_name_[peer.name];
-  if (!account) account = std::make_shared<PeerAccount>(PeerAccount{.peer = peer});
+  if (!account) account = std::make_shared<PeerAccount>(PeerAccount{.peer = peer, .number = opened_++});
   if (account->associations++ == 0) ++peers_with_associations_;
   has_had_unlisted_ = has_had_unlisted_ || by_address_.size() > kMostUnnamedListed;
-  return {account};
+  return {account, account->number};
 }
 
 void PeerAccounts::Leave(const AccountTie& tie) {

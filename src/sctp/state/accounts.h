@@ -96,6 +96,11 @@ struct PeerUsage {
 
 struct PeerAccount : PeerUsage {
   size_t inbound_bytes() const { return held_bytes + unread.bytes; }
+  // Asks the cache for what a shard reads of it. The loop has written it since the last fork.
+  void Prefetch() const {
+    PrefetchLine(&held_bytes);
+    PrefetchLine(&is_held_back);
+  }
   // What a successor would know too. Operators are shown only this, so that no counter falls at a takeover.
   PeerCounters Replicated() const;
 
@@ -103,6 +108,7 @@ struct PeerAccount : PeerUsage {
   size_t associations = 0;               // with those that we are still dialling
   std::optional<PeerCounters> restated;  // by the last fact or snapshot that had them
   Affiliation peer;
+  uint32_t number = 0;  // in the order of their opening, in this copy of the state
 };
 
 // An association's tie to its account. Ties are equal if they are to the same peer, in whichever copy of the state.
@@ -111,6 +117,7 @@ struct AccountTie {
   friend bool operator==(const AccountTie& a, const AccountTie& b) { return a->peer.ToString() == b->peer.ToString(); }
 
   std::shared_ptr<PeerAccount> account;
+  uint32_t number = 0;  // the account's, which spares a look at it
 };
 
 // The accounts of a store. They follow from its associations, so a snapshot has only counters. That of a named
@@ -154,6 +161,7 @@ class PeerAccounts {
   absl::btree_map<IpAddress, std::shared_ptr<PeerAccount>> by_address_;
   absl::flat_hash_map<AssociationId, Bequest> bequests_;
   size_t peers_with_associations_ = 0;
+  uint32_t opened_ = 0;
   bool has_had_unlisted_ = false;  // So a snapshot may have left out a peer that is listed now.
 };
 

@@ -64,6 +64,7 @@ class SendQueue {
   void PrefetchEnds() const {
     for (const size_t index : {size_t{0}, size_t{1}, sends_.size()}) sends_.Prefetch(index);
   }
+  void PrefetchNextSlot() const { sends_.Prefetch(sends_.size()); }
   void PrefetchOldestPayloads() const {
     if (sends_.empty()) return;
     sends_[0].send.message.payload.Prefetch();

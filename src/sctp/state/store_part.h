@@ -36,7 +36,7 @@ class StorePart {
  public:
   PeerUsage& UsageOf(const Tcb& tcb) {
     PeerAccount* const account = tcb.account.account.get();
-    uint32_t& place = places_[absl::HashOf(account) % places_.size()];
+    uint32_t& place = places_[tcb.account.number % kPlaces];
     if (place >= peers_.size() || peers_[place].first != account) {
       place = peers_.size();
       peers_.emplace_back(account, PeerUsage{});
@@ -47,12 +47,14 @@ class StorePart {
  private:
   friend class Store;
 
+  static constexpr size_t kPlaces = 4096;
+
   std::unique_ptr<UserPart> user_;
   size_t shards_ = 0;  // that it was made for
   std::vector<WindowRefund> refunds_;
   Totals totals_;
-  std::vector<std::pair<PeerAccount*, PeerUsage>> peers_;       // A peer may be here more than once.
-  std::vector<uint32_t> places_ = std::vector<uint32_t>(4096);  // where there it may be, by its hash
+  std::vector<std::pair<PeerAccount*, PeerUsage>> peers_;          // A peer may be here more than once.
+  std::vector<uint32_t> places_ = std::vector<uint32_t>(kPlaces);  // where there it may be, by its number
   uint64_t touches_ = 0;
   std::vector<WindowRefund> refunds_of_closed_;
 };

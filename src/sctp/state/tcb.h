@@ -27,8 +27,7 @@ struct Image {
   OutboundPosition outbound;
 
   bool IsValid() const {
-    return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.IsValid() &&
-           outbound.IsValid();
+    return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.IsValid() && outbound.IsValid();
   }
   void EncodeFor(FormatLevel format) {
     inbound.next_ssn.EncodeFor(format);
@@ -53,9 +52,7 @@ struct PerCopy {
 // times, congestion windows and error counts.
 struct Tcb : Control {
   explicit Tcb(const Image& image)
-      : Control(image.control),
-        inbound(image.inbound),
-        outbound(image.outbound, max_fragment_size()) {}
+      : Control(image.control), inbound(image.inbound), outbound(image.outbound, max_fragment_size()) {}
 
   Image ToImage() const { return {*this, inbound, outbound.position()}; }
   // The same, into memory that `image` has already.

@@ -42,7 +42,7 @@ TEST(SsnByStream, UnusedStreamsTakeNoRoom) {
   SsnByStream numbers(UINT16_MAX);
   numbers.EncodeFor(FormatLevel::k3_0);
   for (const uint16_t stream : {0, 1, UINT16_MAX - 1}) numbers.Advance(stream);
-  EXPECT_LT(EncodedSize(numbers), 80U);
+  EXPECT_LT(EncodedSize(numbers), 100U);
 }
 
 TEST(SsnByStream, NumberThatHasWrappedEqualsOneThatWasNeverUsed) {

@@ -69,3 +69,8 @@ The threads `shards`, `packets`, `streams` and `clients` became [`pool`](one-poo
 ## The last wrong answers (not yet checked by another)
 
 They have [a list of their own](changed-tests-3.0.0-closing.md).
+
+## The proxy (not yet checked by another)
+
+`tests/promises/proxied.py` first excused a killed backend's messages only at the end of each stream. Seed 2 failed on one that a paused primary had never confirmed, while it had got the next.
+The rule now reads the wire: a message is excused only if no SACK covered it. So a confirmed one at the end of a stream now counts as lost. The seed's records pass, and the rule finds the SACK for 100 of 100 delivered messages.

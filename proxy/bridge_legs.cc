@@ -124,9 +124,11 @@ Bridge::Fate Bridge::JudgeEnd() {
   if (leaving_ == Leaving::kAsked && reason == kShutdown) return Fate::kLeft;
   if (!IsPast(settled_at)) return Fate::kUndecided;
   if (leaving_ != Leaving::kNo) return Fate::kLost;
-  if (reason == kApplicationAborted || (reason == kShutdown && ending_ != exec::Ending::kNone)) return Fate::kClosed;
+  if (reason == kShutdown && ending_ != exec::Ending::kNone) return Fate::kClosed;
   // An application's abort has a cause (RFC 9260, 9.1). One without is from a stack that has forgotten the association.
-  const bool may_be_meant = reason == kShutdown || (reason == kPeerAborted && backend_.end->abort_cause != 0);
+  // Our own has no answer, so the backend may have died just before it, with messages unread.
+  const bool may_be_meant = reason == kShutdown || reason == kApplicationAborted ||
+                            (reason == kPeerAborted && backend_.end->abort_cause != 0);
   if (!may_be_meant || chosen_->check.lost_at() + kSameDeathWithin >= *backend_.ended_at) return Fate::kLost;
   if (chosen_->check.confirmed_at() >= settled_at) return Fate::kClosed;
   chosen_->check.Confirm(settled_at);

@@ -1,6 +1,7 @@
 // A peer switch on libusrsctp: open-loop Poisson traffic over many associations, which it dials again when they end.
 //   peer log= control= number= associations= churners= rate= profile= seed= [raw=1] [multihomed=1 | two_networks=1]
 //   [size=] [unordered=] [listens=1] [opens=1] [even=1]
+// With serves=1 and life=, it is a backend of the proxy: it writes on each association once it has answered an ASP Up.
 #include <arpa/inet.h>
 #include <sched.h>
 #include <usrsctp.h>
@@ -28,6 +29,7 @@ struct Slot {
 
 Log* out;
 int number;
+bool serves;
 
 template <typename T>
 void Set(struct socket* s, int level, int name, T value) {
@@ -91,7 +93,7 @@ void Accept(struct socket* listener, std::deque<Slot>& slots) {
   usrsctp_set_non_blocking(s, 1);
   const auto idle = std::ranges::find_if(slots, [](const Slot& slot) { return slot.accepted && !slot.socket; });
   (idle == slots.end() ? slots.emplace_back() : *idle) = {
-      .socket = s, .conn = uint32_t(number << 16 | ntohs(from.sin_port)), .churns = true, .accepted = true};
+      .socket = s, .conn = uint32_t(number << 16 | ntohs(from.sin_port)), .churns = !serves, .accepted = true};
 }
 
 // The socket is left open: usrsctp_close races with the library's timers.
@@ -101,6 +103,11 @@ void End(Slot& slot, uint64_t why) {
           .accepted = slot.accepted,
           .gateway = slot.up ? slot.gateway : !slot.gateway,
           .dial_at = Now() + DrawGap(10)};
+}
+
+void SendOpening(Slot& slot, std::string_view message) {
+  sctp_sndinfo info{.snd_ppid = htonl(kM3ua)};
+  usrsctp_sendv(slot.socket, message.data(), message.size(), nullptr, 0, &info, sizeof info, SCTP_SENDV_SNDINFO, 0);
 }
 
 void Read(Slot& slot) {
@@ -120,11 +127,10 @@ void Read(Slot& slot) {
       out->Add({.conn = slot.conn, .type = kUp});
       slot.up = true;
       if (slot.churns) slot.close_at = Now() + DrawGap(1.5);
-      sctp_sndinfo first{.snd_ppid = htonl(kM3ua)};
-      if ((slot.opening = Number("opens")))
-        usrsctp_sendv(slot.socket, kAspUp.data(), kAspUp.size(), nullptr, 0, &first, sizeof first, SCTP_SENDV_SNDINFO,
-                      0);
-    } else if (slot.partial.empty() && std::string_view(buffer, n) == kAspUpAck) {
+      slot.opening = Number("opens") || serves;
+      if (Number("opens")) SendOpening(slot, kAspUp);
+    } else if (slot.partial.empty() && std::string_view(buffer, n) == (serves ? kAspUp : kAspUpAck)) {
+      if (serves) SendOpening(slot, kAspUpAck);
       out->Add({.conn = slot.conn, .type = kOpening});
       slot.opening = false;
     } else if (slot.partial.append(buffer, n); flags & MSG_EOR) {
@@ -136,7 +142,7 @@ void Read(Slot& slot) {
 }
 
 void Write(Slot& slot) {
-  static uint64_t id = uint64_t(number) << 40;
+  static uint64_t id = uint64_t(number) << 40 | uint64_t(Number("life")) << 32;
   for (; !slot.queue.empty(); slot.queue.pop_front()) {
     id += (id + 1) % 256 == 1;  // A message that began with M3UA's version could pass for one of its errors.
     const std::string m = MakeMessage(++id, slot.queue.front().due, slot.queue.front().size);
@@ -178,6 +184,7 @@ int main(int, char** argv) {
   out = new Log(Option("log"));
   const Control& control = *static_cast<Control*>(Map(Option("control"), 4096));
   number = Number("number");
+  serves = Number("serves");
   srand48(Number("seed") * 1000 + number);
   KeepThreadsApart();
   usrsctp_init(Number("raw") ? 0 : kUdpPort, nullptr, nullptr);
@@ -196,12 +203,12 @@ int main(int, char** argv) {
   int64_t bursts = 0, aborts = 0;
   for (uint64_t due = 0;; usleep(1000)) {
     const uint64_t now = Now();
-    if (!control.load) due = now;
+    if (!control.load || slots.empty()) due = now;
     for (; due < now; due += DrawGap(rate)) {
       Slot* slot;
       do slot = &slots[even ? lrand48() % slots.size() : DrawZipf(slots.size())];
       while (Spared(slot->conn));
-      if (slot->up && !slot->closing) slot->queue.push_back({due, DrawSize()});
+      if (slot->up && !slot->closing && !(serves && slot->opening)) slot->queue.push_back({due, DrawSize()});
     }
     if (control.burst_count != bursts) {
       ++bursts;

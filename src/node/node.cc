@@ -252,7 +252,8 @@ Instant Node::Turn(Instant now, bool gathers) {
       UpdateVerdict();
       return now;
     }
-    deadline = Flush();
+    gathers = false;
+    deadline = Flush(gathers);
   }
   context_.revealed.Step(standby() && standby()->fed());
   if (ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
@@ -263,13 +264,15 @@ Instant Node::Turn(Instant now, bool gathers) {
     if (!stopping()) peer_counting_.Step(context_.watch.now(), primary()->log(), primary()->has_mate());
   }
   context_.mate.SetNeededFormat(primary() ? replica_->format : kOldestFormat);
-  spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, receive_memory_, stopping()});
+  if (!gathers) spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, receive_memory_, stopping()});
   CheckAccounts();
   ShareReceiveMemory();
   Steer();
-  queue_ages_.Step(now, replica_->associations.table());
   self_test_.disk().Watch(wal());
-  self_test_.Step(*replica_, WantsInput(), WantsRequests());
+  if (!gathers) {
+    queue_ages_.Step(now, replica_->associations.table());
+    self_test_.Step(*replica_, WantsInput(), WantsRequests());
+  }
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());
   if (role() == Role::kJoining) local_->EndTurn({.is_awaited = false});
@@ -280,6 +283,7 @@ Instant Node::Turn(Instant now, bool gathers) {
   UpdateVerdict();
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
+  if (gathers) deadline = std::min(deadline, now + pace().gather);
   return std::min({deadline, load_deadline, SetTick(), context_.mate.deadline(), context_.membership.deadline()});
 }
 
@@ -338,7 +342,7 @@ Instant Node::Flush(bool gathers) {
   const auto flush_engine = [&] {
     if (!gathers) return primary()->FlushEngine();
     primary()->engine().Settle();
-    return now + pace().gather;
+    return kNever;
   };
   // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
   // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.

@@ -31,6 +31,7 @@ class Core {
   void Receive(std::vector<Event>& events, size_t limit);  // appends
   void Recycle(std::span<Event> events) { inbox_.Recycle(events); }
   bool readable() const;
+  bool gathers() const { return std::ranges::any_of(links_, &Link::gathers); }  // requests, until the next deadline
 
   // A request belongs to the ownership in which it began. In any later one its cause comes again.
   OwnershipNumber ownership() const { return inbox_.ownership(); }
@@ -101,6 +102,7 @@ class Core {
   bool IsAnothers(Association association) const { return !current_->share().Has(AssociationId{association}); }
   Result RefusalOf(const Outgoing& message, Status status) const;
   Result Issue();
+  bool OnTablePiece(size_t endpoint, const frame::FromGateway& frame);  // False if it does not follow the last.
 
   Options options_;
   Random& random_;
@@ -111,6 +113,7 @@ class Core {
   LastCopies last_copies_{inbox_, silences_};
   Outage outage_;
   std::vector<Link> links_;
+  std::vector<TableLoad> tables_ahead_;  // for each link, in its present term
   std::unique_ptr<Session> current_;
   std::unique_ptr<Session> deposed_;            // a worker's last, until the application has received the next Resumed
   std::deque<Lineage> ended_;                   // the latest that this instance has left for good

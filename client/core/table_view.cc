@@ -27,14 +27,14 @@ void PutFirst(Entries changes, std::vector<Event>& events, size_t start) {
 
 }  // namespace
 
-void TableView::OnLoaded(const frame::TableEntries& piece) {
+void TableLoad::Add(const frame::TableEntries& piece) {
   if (piece.after == 0) {
-    load_ = {};
-    load_.entries.reserve(piece.table_bytes + piece.table_bytes / 4);  // Only what is written takes memory.
+    *this = {};
+    entries.reserve(piece.table_bytes + piece.table_bytes / 4);  // Only what is written takes memory.
   }
-  Append(load_.entries, piece.entries);
-  if (!piece.may_replace) load_.distinct = load_.entries.size();
-  load_.version = piece.through;
+  Append(entries, piece.entries);
+  if (!piece.may_replace) distinct = entries.size();
+  version = piece.through;
 }
 
 Entries TableView::TakeLoaded(mailbox::Share share) {

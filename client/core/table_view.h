@@ -9,6 +9,15 @@
 
 namespace hitless::client {
 
+// A part of the table that comes in pieces.
+struct TableLoad {
+  void Add(const frame::TableEntries& piece);
+
+  Bytes entries;
+  size_t distinct = 0;  // as in Entries
+  std::optional<uint64_t> version;
+};
+
 // One ownership's side of the application's table. The application keeps the entries; this keeps what it takes for that
 // copy to agree with the gateway's.
 //
@@ -23,7 +32,8 @@ class TableView {
   // A new owner's part comes in pieces. To compact it may take longer than the gateway waits for a ping, so
   // that is left to the thread that receives it.
   void OnBid() { load_ = {}; }
-  void OnLoaded(const frame::TableEntries& piece);
+  void OnLoaded(const frame::TableEntries& piece) { load_.Add(piece); }
+  void GoOnFrom(TableLoad ahead) { load_ = std::move(ahead); }
   Entries TakeLoaded(mailbox::Share share);
 
   void OnChangedByOthers(const frame::TableEntries& piece);
@@ -39,11 +49,6 @@ class TableView {
   size_t waiting_bytes() const { return waiting_bytes_; }  // which take credit
 
  private:
-  struct Load {
-    Bytes entries;
-    size_t distinct = 0;  // as in Entries
-    std::optional<uint64_t> version;
-  };
   struct Waiting {
     RequestNumber follows;  // the last of our requests that the gateway had carried out
     size_t size = 0;
@@ -54,7 +59,7 @@ class TableView {
 
   Inbox& inbox_;
   mailbox::Share share_;
-  Load load_;
+  TableLoad load_;
   std::optional<uint64_t> version_;
   std::deque<Waiting> waiting_;
   size_t waiting_bytes_ = 0;

@@ -32,7 +32,7 @@ frame::PeerTerms PeerTermsOf(const sctp::Config& config, Share share) {
 }  // namespace
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-                       const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor,
+                       const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor, TableFeed table,
                        const SendMemory& send_memory, Line line, Counters& counters)
     : service_(service),
       application_(application),
@@ -41,11 +41,12 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       counters_(counters),
       share_(share),
       requests_(service, config, send_memory, mailbox_, application, share, counters),
-      table_(service.store, application, attach, share),
+      table_(std::move(table)),
       instance_(attach.instance),
       worker_(attach.worker),
       term_(attach.term),
       resuming_(attach.resuming),
+      takes_table_ahead_(attach.takes_table_ahead),
       predecessor_(predecessor),
       send_memory_(send_memory.part() / std::max(share.seats, 1u)),
       peer_terms_(PeerTermsOf(config, share)),

@@ -25,7 +25,7 @@ class Attachment {
   // The instance must own the mailbox by now. Only a new sole
   // owner has a `predecessor`.
   Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-             const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor,
+             const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor, TableFeed table,
              const SendMemory& send_memory, Line line, Counters& counters);
 
   Share share() const { return share_; }
@@ -37,6 +37,7 @@ class Attachment {
 
   void OfferAtMost(uint64_t ahead) { offers_ahead_ = ahead; }  // of what it has been sent
   void AskToYield() { yielding_ = std::max(yielding_, Yielding::kToAsk); }
+  bool takes_table_ahead() const { return takes_table_ahead_; }
   bool is_welcomed() const { return welcomed_; }
   bool is_asked_to_yield() const { return yielding_ != Yielding::kNo; }
   Duration IdleFor(Instant now);  // Call it at short intervals.
@@ -84,6 +85,7 @@ class Attachment {
   WorkerId worker_;
   uint32_t term_;
   bool resuming_;
+  bool takes_table_ahead_;
   std::optional<InstanceId> predecessor_;
   size_t send_memory_;
   frame::PeerTerms peer_terms_;

@@ -3,8 +3,8 @@
 namespace hitless::mailbox {
 
 // It reveals nothing of the present lineage, so it does not wait at the gate.
-std::optional<frame::Refusal> PassOnReport(const std::map<ConnectionId, std::unique_ptr<Connection>>& connections,
-                                           const Connection& asker, const frame::AskCommits& question, Outbox& outbox) {
+std::optional<frame::Refusal> PassOnReport(const Connections& connections, const Connection& asker,
+                                           const frame::AskCommits& question, Outbox& outbox) {
   constexpr Duration kSilence = 500ms;
   if (outbox.Backlog(asker.id) > 4 * frame::kMaxCredit)
     return frame::Refusal{frame::Fault::kOverrun, "it reads no answers"};

@@ -118,11 +118,12 @@ struct Attach {
   MailboxVoucher voucher;      // the latest that it has had
   uint64_t table_version = 0;  // of its last TableEntries, or zero
   bool restores = false;       // It may put back entries of a lost lineage, so its part is to have the deletions too.
+  bool takes_table_ahead = false;
   static void Fields(auto& self, auto&& visit) {
     bool always_true = true;  // as version 2.0.1 expects
     visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
           self.worker, self.predecessor, self.generation, self.voucher, Appended(always_true),
-          Appended(self.table_version), Appended(self.restores));
+          Appended(self.table_version), Appended(self.restores), Appended(self.takes_table_ahead));
   }
 };
 
@@ -336,8 +337,9 @@ struct Role {
   // The last lineage that this process has stopped serving without a handover. It keeps its copy until a successor or a
   // spool has each unconsumed message.
   std::optional<Lineage> stepped_aside_from;
-  DeliveryNumber doubted;   // From 2.0.1 only: any instance may have had the deliveries up to here from a spool.
-  std::string spool_waits;  // If one does: for which machine, and what an operator can do.
+  DeliveryNumber doubted;     // From 2.0.1 only: any instance may have had the deliveries up to here from a spool.
+  std::string spool_waits;    // If one does: for which machine, and what an operator can do.
+  Duration write_interval{};  // The gateway is busy, and would rather have requests gathered for so long.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -347,7 +349,8 @@ struct Role {
           Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(second_constant),
           Appended(self.endpoints), Appended(self.revision), Appended(self.spool), Appended(self.last_read),
           Appended(self.request_window), Appended(self.table_room), Appended(self.is_watching),
-          Appended(self.stepped_aside_from), Appended(self.doubted), Appended(self.spool_waits));
+          Appended(self.stepped_aside_from), Appended(self.doubted), Appended(self.spool_waits),
+          Appended(self.write_interval));
   }
 };
 
@@ -602,10 +605,17 @@ struct TableEntries {
   bool may_replace = false;    // an entry of an earlier frame, or delete one
   uint64_t table_bytes = 0;    // as they count against its limit
   Bytes entries;
+  bool follows_ahead = false;  // The load goes on from the last TableAhead, unless it begins anew.
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.after, self.through, self.last_request, self.may_replace, self.entries,
-          Appended(self.table_bytes));
+          Appended(self.table_bytes), Appended(self.follows_ahead));
   }
+};
+
+// If its Attach has said that it takes them: a piece of the part that a worker will need once the workers have changed.
+// The library keeps the pieces since the last whose `after` is zero, for as long as the connection and the term last.
+struct TableAhead : TableEntries {
+  static constexpr uint8_t kType = 65;
 };
 
 struct SetAsideOutcome {
@@ -615,9 +625,10 @@ struct SetAsideOutcome {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.has_all); }
 };
 
-using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
-                                 Delivered<Down>, Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached,
-                                 Deposed, Refusal, SpoolOpened, SpoolBlocks, ReleaseOutcome, SpoolGone, Verified,
-                                 Settled, Inspected, SetAsideOutcome, YieldAsked, TableEntries, CommitsReported, Kept>;
+using FromGateway =
+    std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
+                 Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached, Deposed, Refusal, SpoolOpened,
+                 SpoolBlocks, ReleaseOutcome, SpoolGone, Verified, Settled, Inspected, SetAsideOutcome, YieldAsked,
+                 TableEntries, CommitsReported, Kept, TableAhead>;
 
 }  // namespace hitless::mailbox::frame

@@ -102,7 +102,7 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit, const Sends& se
   return {};
 }
 
-Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, const Sends& sends) {
+Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, const Sends& sends, bool all_leave_tombstones) {
   const RequestNumber before = last_;
   relays_ = true;
   Outcome refusal = Execute(static_cast<const frame::Commit&>(commit), sends);
@@ -111,6 +111,7 @@ Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, const Send
   if (last_ == before || (table && commit.changes.empty())) return refusal;
   const Table none;
   TableChanged fact = (table ? *table : none).Prepare(application_, share_, commit.changes);
+  fact.all_leave_tombstones = all_leave_tombstones;
   fact.restores = commit.restores && (!table || table->restored_charge() < config_.TableMemoryOf(application_));
   service_.recorder.Record(std::move(fact));
   return {};

@@ -22,7 +22,8 @@ class Requests {
   Outcome Execute(const auto& request, const Sends&) { return Execute(request); }
   Outcome Execute(const frame::Send& first, const Sends& sends);
   Outcome Execute(const frame::Commit& commit, const Sends& sends);
-  Outcome Execute(const frame::RelayCommit& commit, const Sends& sends);  // whose changes are sound
+  // Its changes are sound. The flag is as in TableChanged.
+  Outcome Execute(const frame::RelayCommit& commit, const Sends& sends, bool all_leave_tombstones);
   Outcome Execute(const frame::Consumed& consumed);
   Outcome Execute(const frame::Close& close);
   Outcome Execute(const frame::Order& request);

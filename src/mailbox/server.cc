@@ -7,8 +7,11 @@
 #include "base/assert.h"
 #include "base/overloaded.h"
 #include "mailbox/commit_reports.h"
-#include "mailbox/connection.h"
+#include "mailbox/disputes.h"
+#include "mailbox/fair_order.h"
+#include "mailbox/inquiry.h"
 #include "mailbox/inspection.h"
+#include "mailbox/seat_planner.h"
 #include "mailbox/vouchers.h"
 #include "sctp/engine.h"
 #include "sctp/state/store.h"
@@ -19,10 +22,9 @@ namespace {
 using frame::Fault;
 using frame::Refusal;
 
-Bytes Encode(const auto& frame) {
-  Bytes bytes;
-  AppendRecord(bytes, frame);
-  return bytes;
+size_t TableChargeOf(const Store& store, const std::string& application) {
+  const Table* const table = store.FindTable(application);
+  return table != nullptr ? table->charge() : 0;
 }
 
 // No name owns a mailbox twice, and generations only grow.
@@ -42,13 +44,23 @@ std::string DescribeWait(const std::vector<std::string>& machines) {
   return text;
 }
 
-void Detach(Connection& connection) {
-  if (connection.attachment) connection.attachment->requests().Settle();
-  connection.attachment.reset();
-  connection.candidacy.reset();
-}
-
 }  // namespace
+
+// All that the server keeps only while it serves.
+struct Server::Term {
+  Server& server;
+  Service service;
+  Disputes disputes{service, server.log_};
+  AsideDesk aside{service, server.config_, server.connections_, server.succession_, server.log_};
+  Crashes crashes{service, server.config_, server.connections_, aside, server.log_};
+  TablePreloads preloads{service, server.term_, server.connections_, server.outbox_};
+  Ownerships ownerships{service, server.term_, server.config_, server.connections_, server.outbox_, server.succession_,
+                        crashes, preloads,     server.log_,    server.counters_};
+  SeatPlanner seats{service,  server.connections_, server.succession_, server.worker_timeout_, ownerships,
+                    preloads, server.log_};
+  std::map<std::string, MessageAge> ages;
+  std::map<std::string, FairOrder> orders;
+};
 
 Server::Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
                Duration ping_interval, std::string pair)
@@ -62,6 +74,28 @@ Server::Server(const sctp::Config& config, Outbox& outbox, Spools& spools, Event
 
 Server::~Server() = default;
 
+std::optional<std::string> Server::HandOver(Instant now, const std::string& application) {
+  return serving_ ? serving_->ownerships.HandOver(now, application) : "this node is not the primary";
+}
+
+AsideQueue* Server::AsideOf(const std::string& application) const {
+  return serving_ ? serving_->aside.AsideOf(application) : nullptr;
+}
+
+size_t Server::most_aside_bytes() const { return AsideDesk::MostAsideBytes(config_); }
+
+bool Server::SetAside(const std::string& application, std::span<const AsideItem> items, InstanceId parked_by) {
+  return serving_->aside.SetAside(application, items, parked_by);
+}
+
+RetainedReads* Server::RetainedOf(const std::string& application) {
+  return serving_ ? serving_->aside.RetainedOf(application) : nullptr;
+}
+
+bool Server::saw_later_state() const { return serving_ && serving_->disputes.is_believed(); }
+
+Epoch Server::later_lineage_began() const { return serving_ ? serving_->disputes.later_lineage_began() : Epoch{}; }
+
 void Server::OnOpened(ConnectionId id, std::string application) {
   auto& connection = connections_[id] = std::make_unique<Connection>();
   connection->id = id;
@@ -73,7 +107,7 @@ Duration Server::DeliveriesWait() const {
   Duration longest{};
   for (const auto& [id, connection] : connections_) {
     if (!connection->attachment) continue;
-    const Position& position = service_->store.Find(connection->application)->position();
+    const Position& position = serving_->service.store.Find(connection->application)->position();
     const Duration to_work_off = kPerMessage * (position.last - position.offered);
     longest = std::max(longest, std::min(connection->delay.At(connection->last_heard), to_work_off));
   }
@@ -83,7 +117,7 @@ Duration Server::DeliveriesWait() const {
 void Server::OnClosed(ConnectionId id) {
   const auto closed = connections_.extract(id);
   if (!closed) return;
-  NoteFailure(*closed.mapped());
+  if (serving_) serving_->crashes.NoteFailure(*closed.mapped());
   succession_.OnDeparted(closed.mapped()->instance);
 }
 
@@ -119,7 +153,7 @@ void Server::OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<Read
   ++counters_.refusals;
   log_.Write(Severity::kWarning, "application_refused",
              fmt::format("Refused a connection of application '{}': {}.", connection.application, refusal->reason));
-  outbox_.SendNow(id, Encode(*refusal));
+  outbox_.SendNow(id, EncodeFrame(*refusal));
   outbox_.Close(id);
   const InstanceId instance = connection.instance;
   OnHungUp(now, id);
@@ -175,13 +209,13 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
           [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
           [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.sends); },
           [&](const frame::Yield&) {
-            if (attachment) Depose(connection, Ending::kAsked);
+            if (attachment) serving_->ownerships.Depose(connection, Ending::kAsked);
             return Outcome();
           },
           [&](const frame::Inquiry& inquiry) -> Outcome {
             if (inquiry.sends.size() > frame::kMaxInquiry || inquiry.relayed.size() > frame::kMaxRelayedInquiry)
               return Refusal{Fault::kMalformed, "an inquiry is too long"};
-            if (service_ && inquiry.term == term_) connection.inquiry = inquiry;
+            if (serving_ && inquiry.term == term_) connection.inquiry = inquiry;
             return {};
           },
           [&](const frame::ReportCommits& commits) {
@@ -194,9 +228,9 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
           [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
           [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
           [&](const frame::LineageEnded& ended) {
-            if (!disputes_ || ended.term != term_) return Outcome();
+            if (!serving_ || ended.term != term_) return Outcome();
             connection.disputes = true;
-            disputes_->OnLineageEnded(connection.application, ended.successor, keys_, pair_);
+            serving_->disputes.OnLineageEnded(connection.application, ended.successor, keys_, pair_);
             return Outcome();
           },
           [&](const auto& request) {
@@ -230,7 +264,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
     return Refusal{Fault::kApplication, "the credential is that of another application"};
   }
   const bool has_mailbox =
-      (service_ && service_->store.Find(hello.application)) || spools_.List(hello.application).waits;
+      (serving_ && serving_->service.store.Find(hello.application)) || spools_.List(hello.application).waits;
   const bool is_known = authenticated || has_mailbox || config_.Applications().contains(hello.application);
   if (!is_known || AsideQueue::IsMailboxOfOne(hello.application)) {
     return Refusal{Fault::kApplication, "no listener, dial or permit names this application"};
@@ -250,11 +284,11 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
 
 std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Attach& attach) {
   if (attach.instance == InstanceId{}) return Refusal{Fault::kMalformed, "zero names no instance"};
-  Detach(connection);
+  Ownerships::Detach(connection);
   Rename(connection, attach.worker != WorkerId{} ? attach.worker : attach.instance);
-  if (!service_ || attach.term != term_) return std::nullopt;  // A newer Role is on its way.
+  if (!serving_ || attach.term != term_) return std::nullopt;  // A newer Role is on its way.
 
-  const Position& position = service_->store.PositionOf(connection.application);
+  const Position& position = serving_->service.store.PositionOf(connection.application);
   const Share share = position.HolderOf(attach.worker) == attach.instance ? position.ShareOf(attach.worker) : Share{};
   // A worker's requests are counted by its seat, which may be far behind the mailbox's count.
   const RequestNumber last_request = position.LastRequestOf(attach.worker, attach.instance, attach.generation);
@@ -262,25 +296,20 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
       attach.received > position.offered || attach.accepted > last_request || HasForgotten(position, attach);
   if (ahead) {
     connection.disputes = true;
-    disputes_->OnLaterState(connection.application, attach);
+    serving_->disputes.OnLaterState(connection.application, attach);
     // What other workers are offered would catch up with it, and it could then resume past deliveries that it never
     // had.
-    if (share.is_workers() && !saw_later_state()) Regroup(connection.application, position.workers(), Ending::kAsked);
-  } else if (attach.worker != WorkerId{}) {
-    OnWorkerAttach(connection, attach);
-  } else if (position.owner == attach.instance) {
-    Admit(connection, attach);
-  } else if (attach.resuming) {
-    TellOfDeposition(connection, attach.instance);
+    if (share.is_workers() && !saw_later_state())
+      serving_->seats.Regroup(connection.application, position.workers(), Ending::kAsked);
   } else {
-    connection.candidacy = attach;
+    serving_->seats.OnAttach(connection, attach);
   }
   return std::nullopt;
 }
 
 std::optional<Refusal> Server::Answer(const Connection& connection, const frame::Inspect& inspect) {
   if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) return Refusal{Fault::kOverrun, "it reads no answers"};
-  outbox_.SendNow(connection.id, Encode(Inspect(*service_, connection.application, inspect)));
+  outbox_.SendNow(connection.id, EncodeFrame(Inspect(serving_->service, connection.application, inspect)));
   return std::nullopt;
 }
 
@@ -292,6 +321,75 @@ std::optional<Refusal> Server::AskSpools(Connection& connection, const frame::Sp
   return std::nullopt;
 }
 
+// Workers divide what is free, so that together they keep to the limit.
+std::optional<uint64_t> Server::TableRoomOf(const std::string& application) const {
+  if (!serving_) return std::nullopt;
+  const size_t limit = config_.TableMemoryOf(application);
+  const size_t room = limit - std::min(limit, TableChargeOf(serving_->service.store, application));
+  return room / std::max<size_t>(serving_->service.store.PositionOf(application).seats.size(), 1);
+}
+
+// The library keeps to what the last Role said, but that may no longer hold. It would repeat a refused commit for ever.
+// A deposition drops the commit instead, and the library then knows better.
+std::optional<Refusal> Server::OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
+                                             const Requests::Sends& sends) {
+  if (!connection.attachment) return std::nullopt;
+  const ChangesMeasured changes(commit.changes);
+  if (!changes.are_sound || changes.count > kMaxChangesInCommit)
+    return Refusal{Fault::kMalformed, "a commit's changes are cut short, too large or too many"};
+  const size_t charge = TableChargeOf(serving_->service.store, connection.application) + changes.charge;
+  const bool fits = changes.charge == 0 || charge <= 2 * config_.TableMemoryOf(connection.application);
+  const bool is_repeat = commit.first <= connection.attachment->last_request();
+  const Table* const table = serving_->service.store.FindTable(connection.application);
+  const bool is_stale = commit.based_on && table != nullptr &&
+                        table->WouldUndo(commit.changes, *commit.based_on, connection.attachment->share().seat);
+  if (is_repeat || (fits && !is_stale))
+    return connection.attachment->requests().Execute(commit, sends,
+                                                     serving_->preloads.AreUnderWay(connection.application));
+  serving_->ownerships.Depose(connection, Ending::kAsked);
+  Announce(connection);
+  return std::nullopt;
+}
+
+// Any instance may ask, since one that has the last copy of a message may have lost its place with the state.
+std::optional<Refusal> Server::OnSetAside(const Connection& connection, const frame::SetAside& request) {
+  const auto& [added, are_parked, withdrawn, retention] = request.change;
+  if (std::max(added.size(), withdrawn.size()) > AsideChange::kMostItems ||
+      retention.block.size() > 2 * sctp::kMaxMessageSize || !std::ranges::all_of(added, &AsideItem::IsSound)) {
+    return Refusal{Fault::kMalformed, "too much is to be set aside at once"};
+  }
+  if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) {
+    return Refusal{Fault::kOverrun, "it reads no answers"};
+  }
+  if (!serving_) return std::nullopt;
+  const bool has_all = serving_->aside.Change(connection, request.change);
+  outbox_.Send(connection.id, EncodeFrame(frame::SetAsideOutcome{request.number, has_all}));
+  return std::nullopt;
+}
+
+// An instance may have the message already, so every ownership ends first.
+std::optional<std::string> Server::Skip(const std::string& application, DeliveryNumber number, const std::string& name,
+                                        int64_t time) {
+  AsideQueue* const queue = AsideOf(application);
+  std::optional<AsideQueue::Entry> waiting = queue ? queue->FindWaiting(number) : std::nullopt;
+  if (!waiting || waiting->item.name != name)
+    return fmt::format("{} no longer waits, or not among the oldest {}", name, frame::kMaxUncommitted);
+  waiting->item.time = time;
+  if (!SetAside(application, {&waiting->item, 1})) return "too many messages are set aside already";
+  serving_->seats.Regroup(application, serving_->service.store.PositionOf(application).workers(), Ending::kAsked);
+  queue->Skip(*std::move(waiting), most_aside_bytes());
+  log_.Write(Severity::kWarning, "message_set_aside",
+             fmt::format("The operator has set message {} of '{}' aside.", name, application));
+  return std::nullopt;
+}
+
+// A library draws a new name once it has heard of its deposition.
+void Server::Rename(Connection& connection, InstanceId instance) {
+  const bool is_new = AsideQueue::TagOf(instance) != AsideQueue::TagOf(connection.instance);
+  if (is_new && connection.instance != InstanceId{}) succession_.OnDeparted(connection.instance);
+  connection.instance = instance;
+}
+
 void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
@@ -301,120 +399,23 @@ void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
 
 // Returns whether the next turn has more to do.
 bool Server::ReviewDisputes() {
-  if (!disputes_ || disputes_->empty()) return false;
+  if (!serving_ || serving_->disputes.empty()) return false;
   std::set<std::string> disputing;
   for (const auto& [id, connection] : connections_) {
     if (connection->disputes) disputing.insert(connection->application);
   }
-  disputes_->BelieveIfUnanimous(disputing, config_.Applications());
-  return disputes_->EndAssociations();
-}
-
-Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
-  const Position& position = service_->store.PositionOf(candidate.application);
-  const bool is_worker = candidate.candidacy->worker != WorkerId{};
-  const bool has_seat = position.ShareOf(candidate.candidacy->worker).is_workers();
-  // While there are workers, ReviewWorkers seats the newcomers.
-  if (!position.seats.empty() && (!has_seat || IsAskingWorkers(candidate.application))) return kNever;
-  const InstanceId holder = position.HolderOf(candidate.candidacy->worker);
-  if (IsEarlierTry(candidate.candidacy->instance, holder)) {  // It was held up on a connection that has been given up.
-    candidate.candidacy.reset();
-    return kNever;
-  }
-  // An incumbent goes first, because it knows what it has had of the earlier lineage's spool.
-  const bool goes_first = position.owner == InstanceId{} && (candidate.candidacy->incumbent || position.generation > 0);
-  // It may have become the owner by a bid on a connection that it had already given up.
-  if (!IsEarlierTry(position.owner, candidate.instance) && position.owner != candidate.instance && !goes_first) {
-    const OwnerSigns signs = SignsOf(candidate.application, position.owner);
-    if (const Instant gone = succession_.GoneAt(signs); now < gone) return gone;
-    if (!succession_.IsWitnessed(signs, candidate.heard_before)) return kNever;
-  }
-  is_worker ? AdmitWorker(candidate, *candidate.candidacy) : Admit(candidate, *candidate.candidacy);
-  return candidate.attachment ? now : kNever;
-}
-
-OwnerSigns Server::SignsOf(const std::string& application, InstanceId owner) const {
-  OwnerSigns signs{.owner = owner};
-  for (const auto& [id, connection] : connections_) {
-    if (owner == InstanceId{} || connection->instance != owner || connection->application != application) continue;
-    signs.connected = true;
-    signs.attached = signs.attached || connection->attachment;
-    signs.last_heard = std::max(signs.last_heard, connection->last_heard);
-  }
-  return signs;
-}
-
-void Server::Admit(Connection& connection, frame::Attach attach) {
-  const std::string& application = connection.application;
-  if (Connection* previous = FindAttached(application); previous && previous->instance != attach.instance) {
-    Depose(*previous, Ending::kFailed);
-  } else if (previous) {
-    // The same instance, on a connection that it has given up.
-    outbox_.Close(previous->id);
-    connections_.erase(ConnectionId(previous->id));
-  }
-  const InstanceId former_owner = service_->store.PositionOf(application).owner;
-  if (former_owner != attach.instance) {
-    BeforeOwnerChanges(application);
-    service_->recorder.Record(Claimed{application, attach.instance});
-    log_.Write(Severity::kInfo, "application_owner_changed",
-               fmt::format("Instance {:016x} now owns the mailbox of '{}'.", attach.instance.value, application));
-  }
-  Begin(connection, attach, Share{}, former_owner != attach.instance ? std::optional(former_owner) : std::nullopt);
-}
-
-// A WAL may have forgotten what was offered to the last owner.
-void Server::BeforeOwnerChanges(const std::string& application) {
-  ++counters_.owner_changes;
-  const Position& position = service_->store.PositionOf(application);
-  const DeliveryNumber maybe_seen = std::max(service_->from_wal ? last_inherited_[application] : DeliveryNumber{},
-                                             std::min(position.doubt.through, position.last));
-  if (maybe_seen > position.offered) service_->recorder.Record(Offered{application, maybe_seen});
-  CountCrashes(application);
-}
-
-void Server::Begin(Connection& connection, const frame::Attach& attach, Share share,
-                   std::optional<InstanceId> predecessor) {
-  ++counters_.attachments;
-  send_memory_.Divide(config_.send_memory, service_->associations.outbound_bytes(),
-                      std::max<size_t>(config_.Applications().size(), 1));
-  connection.candidacy.reset();
-  if (const auto counted = redeliveries_.find(connection.application); counted != redeliveries_.end())
-    counted->second.OnReturned(connection.instance);
-  connection.attachment.emplace(*service_, config_, connection.application, attach, share, predecessor, send_memory_,
-                                Line{outbox_, connection.id}, counters_);
-}
-
-void Server::Depose(Connection& connection, Ending ending, bool until_it_receives) {
-  if (ending == Ending::kFailed) NoteFailure(connection);
-  connection.earlier_work = ending == Ending::kAsked ? connection.work() : std::nullopt;
-  frame::Deposed deposed{.term = term_, .until_it_receives = until_it_receives};
-  if (connection.attachment) deposed.last_request = connection.attachment->requests().last();
-  Detach(connection);
-  outbox_.Send(connection.id, Encode(deposed));
-}
-
-// It may have missed the acceptance of its last requests. Those must not come back as failed.
-void Server::TellOfDeposition(Connection& connection, InstanceId instance) {
-  connection.earlier_work = connection.work();
-  const Position& position = service_->store.PositionOf(connection.application);
-  outbox_.Send(connection.id, Encode(frame::Deposed{term_, position.LastRequestOfFormer(instance)}));
+  serving_->disputes.BelieveIfUnanimous(disputing, config_.Applications());
+  return serving_->disputes.EndAssociations();
 }
 
 void Server::Serve(Instant now, Service service) {
-  if (service_) service_->store.Watch(nullptr);
-  service_.emplace(service);
   if (stepped_aside_from_ == service.lineage) stepped_aside_from_.reset();
-  send_memory_ = SendMemory(service.associations.outbound_bytes());
-  last_inherited_.clear();
-  for (const auto& [name, mailbox] : service.store.mailboxes()) last_inherited_[name] = mailbox.position().last;
-  service.store.Watch(std::bind_front(&Server::OnConfirmed, this));
-  ChangeTerm(now);
+  ChangeTerm(now, &service);
 }
 
 void Server::OnConfirmed(const std::string& application, std::span<const Confirmation> confirmations) {
   absl::InlinedVector<Attachment*, 16> by_seat(
-      std::max<size_t>(service_->store.PositionOf(application).seats.size(), 1));
+      std::max<size_t>(serving_->service.store.PositionOf(application).seats.size(), 1));
   for (const auto& [id, connection] : connections_) {
     std::optional<Attachment>& attachment = connection->attachment;
     if (attachment && connection->application == application && attachment->share().seat < by_seat.size())
@@ -426,10 +427,7 @@ void Server::OnConfirmed(const std::string& application, std::span<const Confirm
 }
 
 void Server::Withdraw(Instant now) {
-  if (!service_) return;
-  service_->store.Watch(nullptr);
-  service_.reset();
-  ChangeTerm(now);
+  if (serving_) ChangeTerm(now, nullptr);
 }
 
 void Server::OnSteppedAside(const Lineage& lineage) {
@@ -437,16 +435,11 @@ void Server::OnSteppedAside(const Lineage& lineage) {
   AnnounceToAll();
 }
 
-void Server::ChangeTerm(Instant now) {
+void Server::ChangeTerm(Instant now, const Service* service) {
   ++term_;
-  disputes_.reset();
-  if (service_) disputes_.emplace(*service_, log_);
-  regroupings_.clear();
-  ages_.clear();
-  orders_.clear();
-  aside_queues_.clear();
-  retained_reads_.clear();
-  redeliveries_.clear();
+  if (serving_) serving_->service.store.Watch(nullptr);
+  serving_.reset(service ? new Term{*this, *service} : nullptr);
+  if (service) service->store.Watch(std::bind_front(&Server::OnConfirmed, this));
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {
     connection->attachment.reset();
@@ -459,9 +452,9 @@ void Server::ChangeTerm(Instant now) {
 
 void Server::Announce(const Connection& connection) {
   if (!connection.greeted) return;
-  const SpoolListing spools = service_ ? spools_.List(connection.application) : SpoolListing{};
+  const SpoolListing spools = serving_ ? spools_.List(connection.application) : SpoolListing{};
   frame::Role role{.term = term_,
-                   .serving = service_.has_value(),
+                   .serving = serving_ != nullptr,
                    .ping_interval = succession_.ping_interval(),
                    .stamp = std::max(asked_at_, connection.greeted_at),
                    .pair = pair_,
@@ -471,15 +464,17 @@ void Server::Announce(const Connection& connection) {
                    .table_room = TableRoomOf(connection.application),
                    .stepped_aside_from = stepped_aside_from_,
                    .spool_waits = DescribeWait(spools.awaits)};
-  if (service_)
-    std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
+  if (serving_)
+    std::tie(role.lineage, role.epoch, role.former) =
+        std::tie(serving_->service.lineage, serving_->service.epoch, serving_->service.former);
   if (connection.attachment) {
     role.last_read = connection.attachment->last_request();
     role.request_window = connection.window.size();
+    role.write_interval = write_interval_;
     role.is_watching = connection.attachment->is_watched();
   }
-  if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
-  outbox_.SendNow(connection.id, Encode(role));
+  if (serving_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
+  outbox_.SendNow(connection.id, EncodeFrame(role));
 }
 
 void Server::AskAll(Instant now) {
@@ -492,64 +487,65 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
-  if (service_) service_->engine.SetAbsences(now, absences_.absences());
+  if (serving_) serving_->service.engine.SetAbsences(now, absences_.absences());
   if (now >= looked_at_ + frame::kRoleInterval) {
-    looked_at_ = now;
+    PaceWrites(now - std::exchange(looked_at_, now));
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));
-    if (service_) WatchConsumption(now);
-    if (service_) SweepRetained(now);
+    if (serving_) Look(now);
   }
   if (now >= asked_at_ + frame::kRoleInterval) {
     AskAll(now);
-    if (service_) FreeReplicatedCommits();
+    if (serving_) FreeReplicatedCommits();
   }
   const bool more_to_end = ReviewDisputes();
-  const Instant sweeps_at = service_ ? KeepOrdersFair(now) : kNever;
+  const Instant sweeps_at = serving_ ? KeepOrdersFair(now) : kNever;
   if (connections_.empty() && !more_to_end) return sweeps_at;
   Instant deadline = more_to_end ? now : std::min(sweeps_at, asked_at_ + frame::kRoleInterval);
-  if (service_) {
-    for (const auto& [name, mailbox] : service_->store.mailboxes()) {
+  if (serving_) {
+    for (const auto& [name, mailbox] : serving_->service.store.mailboxes()) {
       if (!mailbox.position().seats.empty())
-        deadline = std::min(deadline, ReviewWorkers(now, name, mailbox.position()));
+        deadline = std::min(deadline, serving_->seats.ReviewWorkers(now, name, mailbox.position()));
     }
   }
   for (const auto& [id, connection] : connections_) {
-    if (connection->inquiry) AnswerInquiry(*connection);
-    if (connection->candidacy) deadline = std::min(deadline, ConsiderCandidate(now, *connection));
+    if (const auto inquiry = std::exchange(connection->inquiry, std::nullopt))
+      outbox_.Send(id, EncodeFrame(AnswerInquiry(serving_->service, connection->application, *inquiry)));
+    if (connection->candidacy) deadline = std::min(deadline, serving_->seats.ConsiderCandidate(now, *connection));
     if (!connection->attachment) continue;
-    connection->attachment->OfferAtMost(orders_[connection->application].offers_ahead());
+    connection->attachment->OfferAtMost(serving_->orders[connection->application].offers_ahead());
     deadline = std::min(deadline, connection->attachment->Flush(now));
   }
   return deadline;
 }
 
-// Once an association has ended, each of its sends that was not confirmed is a notice in the mailbox. So is each
-// that was accepted after the last which a living one has queued.
-void Server::AnswerInquiry(Connection& connection) {
-  const Mailbox* const mailbox = service_->store.Find(connection.application);
-  frame::Settled settled{term_, service_->associations.first_since_wal().value};
-  for (const auto& [id, through] : connection.inquiry->sends) {
-    const auto sending = service_->associations.SendingOf(id);
-    const RequestNumber without_notice = mailbox ? mailbox->BeforeFailedSendsOf(id, through) : through;
-    if (sending && sending->application == connection.application) {
-      settled.sends.push_back({id, std::min(through, sending->last_confirmed)});
-      if (without_notice > sending->last_queued) settled.refused.push_back({id, sending->last_queued, without_notice});
-    } else {
-      settled.sends.push_back({id, without_notice});
-    }
+// Each write of a library costs us a TCP segment and a TLS record, which is as much as twenty messages in it.
+void Server::PaceWrites(Duration since_last) {
+  constexpr Duration kBetweenMessagesWhenBusy = 6us;
+  const uint64_t messages = counters_.sends + counters_.deliveries;
+  const uint64_t recent = messages - std::exchange(messages_at_last_look_, messages);
+  write_interval_ = recent >= static_cast<uint64_t>(since_last / kBetweenMessagesWhenBusy) ? 1ms : 0ms;
+}
+
+void Server::Look(Instant now) {
+  for (const auto& [name, mailbox] : serving_->service.store.mailboxes()) serving_->ages[name].Look(now, mailbox);
+  unfinished_for_ = 0s;
+  for (const auto& [id, each] : connections_) {
+    constexpr Duration kSlowDelivery = 100ms;
+    if (!each->attachment || !each->window.size()) continue;
+    unfinished_for_ = std::max(
+        {unfinished_for_, each->delay.At(each->last_heard), serving_->ages[each->application].age() - kSlowDelivery});
   }
-  for (const AssociationId id : connection.inquiry->relayed)
-    settled.relayed.push_back(DescribeQueue(connection.application, id));
-  connection.inquiry.reset();
-  outbox_.Send(connection.id, Encode(settled));
+  serving_->ownerships.ReplaceStuck(now);
+  serving_->aside.SweepRetained(now);
+  serving_->preloads.DropUnused(now);
 }
 
 // A WAL may have forgotten offering what it holds, so that keeps its places.
 Instant Server::KeepOrdersFair(Instant now) {
   Instant deadline = kNever;
-  for (const auto& [name, mailbox] : service_->store.mailboxes()) {
-    const DeliveryNumber fixed_through = service_->from_wal ? last_inherited_[name] : DeliveryNumber{};
-    deadline = std::min(deadline, orders_[name].Step(now, *service_, name, fixed_through));
+  for (const auto& [name, mailbox] : serving_->service.store.mailboxes()) {
+    const DeliveryNumber fixed_through = serving_->ownerships.MaybeOfferedThrough(name);
+    deadline = std::min(deadline, serving_->orders[name].Step(now, serving_->service, name, fixed_through));
   }
   return deadline;
 }
@@ -557,25 +553,17 @@ Instant Server::KeepOrdersFair(Instant now) {
 // Each commit frees what earlier ones have left. If none follows soon, an empty one does that.
 void Server::FreeReplicatedCommits() {
   const auto is_empty = [](const Store::Consumed& commit) { return commit.deliveries.empty(); };
-  if (service_->recorder.unreplicated_commits() > 0 || std::ranges::all_of(service_->store.consumed(), is_empty))
+  if (serving_->service.recorder.unreplicated_commits() > 0 ||
+      std::ranges::all_of(serving_->service.store.consumed(), is_empty))
     return;
-  service_->recorder.Record(Committed{.application = service_->store.mailboxes().begin()->first});
+  serving_->service.recorder.Record(Committed{.application = serving_->service.store.mailboxes().begin()->first});
 }
 
 bool Server::Deliver() {
   bool more = false;
-  for (const auto& [id, connection] : connections_) more |= connection->attachment && DeliverTo(*connection);
+  for (const auto& [id, connection] : connections_)
+    more |= connection->attachment && serving_->crashes.DeliverTo(*connection);
   return more;
-}
-
-Connection* Server::FindAttached(std::string_view application, AssociationId association) const {
-  for (const auto& [id, connection] : connections_) {
-    if (connection->attachment && connection->attachment->share().Has(association) &&
-        connection->application == application) {
-      return connection.get();
-    }
-  }
-  return nullptr;
 }
 
 // An application does not count while an instance of it is refused for its version, though others are heard. So the
@@ -609,8 +597,8 @@ std::vector<ApplicationStatus> Server::Describe() const {
     status.attached = status.attached || connection->attachment;
     status.candidates += connection->candidacy ? 1 : 0;
   }
-  if (service_) {
-    for (const auto& [name, mailbox] : service_->store.mailboxes()) {
+  if (serving_) {
+    for (const auto& [name, mailbox] : serving_->service.store.mailboxes()) {
       if (RetainedReads::IsMailboxOfOne(name)) continue;
       if (AsideQueue::IsMailboxOfOne(name)) {
         const std::string application = name.substr(0, name.size() - AsideQueue::kSuffix.size());
@@ -620,9 +608,10 @@ std::vector<ApplicationStatus> Server::Describe() const {
       ApplicationStatus& status = by_name[name];
       status.uncommitted = mailbox.size() + mailbox.aside().size();
       status.not_yet_offered = mailbox.position().last - mailbox.position().offered;
-      if (const auto age = ages_.find(name); age != ages_.end()) status.oldest_unconsumed = age->second.age();
+      if (const auto age = serving_->ages.find(name); age != serving_->ages.end())
+        status.oldest_unconsumed = age->second.age();
       status.checkpoint_size = mailbox.position().checkpoint.size();
-      if (const Table* const table = service_->store.FindTable(name))
+      if (const Table* const table = serving_->service.store.FindTable(name))
         std::tie(status.table_entries, status.table_bytes) = std::pair(table->entries(), table->charge());
     }
   }

@@ -10,18 +10,11 @@
 #include "mailbox/absence_clocks.h"
 #include "mailbox/aside_queue.h"
 #include "mailbox/counters.h"
-#include "mailbox/disputes.h"
-#include "mailbox/fair_order.h"
 #include "mailbox/frame_reader.h"
-#include "mailbox/protocol.h"
-#include "mailbox/redeliveries.h"
-#include "mailbox/relief.h"
 #include "mailbox/retained_reads.h"
-#include "mailbox/send_memory.h"
 #include "mailbox/service.h"
 #include "mailbox/status.h"
 #include "mailbox/succession.h"
-#include "mailbox/unconsumed.h"
 #include "mailbox/worker_timeout.h"
 #include "sctp/state/facts.h"
 #include "sctp/types/config.h"
@@ -32,6 +25,9 @@ struct Connection;
 
 // The gateway's end of the applications' connections. It lives as long as the process: a connection outlives changes
 // of role, so that after a takeover an application has only to attach.
+//
+// It reads their frames and tells them the role. SeatPlanner, Ownerships, Crashes and AsideDesk do the rest, for one
+// term.
 class Server {
  public:
   Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
@@ -47,7 +43,7 @@ class Server {
   std::optional<std::string> HandOver(Instant now, const std::string& application);
   // Null unless this node serves. The next two need one.
   AsideQueue* AsideOf(const std::string& application) const;
-  size_t most_aside_bytes() const { return config_.receive_memory / 8; }
+  size_t most_aside_bytes() const;
   bool SetAside(const std::string& application, std::span<const AsideItem> items, InstanceId parked_by = {});
   RetainedReads* RetainedOf(const std::string& application);  // null unless this node serves
   // Sets a waiting message aside, or returns why not.
@@ -80,9 +76,9 @@ class Server {
 
   // An application has seen more of this lineage than the store holds, or its end, and is believed. The lineage
   // must end here too.
-  bool saw_later_state() const { return disputes_ && disputes_->is_believed(); }
+  bool saw_later_state() const;
   // The first epoch of the latest lineage of this cluster that a voucher has shown in this term; zero if none has.
-  Epoch later_lineage_began() const { return disputes_ ? disputes_->later_lineage_began() : Epoch{}; }
+  Epoch later_lineage_began() const;
   // How long messages wait to be offered because we have yet to read their owner's commits, roughly.
   Duration DeliveriesWait() const;
   // Among the applications whose requests queue, the longest that those wait, or that a message stays unconsumed.
@@ -97,21 +93,7 @@ class Server {
   Instant proven_at() const { return proven_at_; }
 
  private:
-  // Why an ownership ends.
-  enum class Ending : uint8_t {
-    kAsked,   // The instance has yielded, the workers change, or the operator has said so.
-    kFailed,  // It has fallen silent or got stuck, which counts against its messages.
-  };
-  // All are asked to yield, and those that have are given no seat meanwhile.
-  struct Asking {
-    Instant until;
-  };
-  // These have not yielded in time. The others have their seats back until the last of these has.
-  struct Postponed {
-    std::set<WorkerId> slow;
-    Relief relief;
-  };
-  using Regrouping = std::variant<Asking, Postponed>;
+  struct Term;
 
   std::optional<frame::Refusal> HandleOrFail(Connection& connection, ReadFrame& read);
   std::optional<frame::Refusal> Handle(Connection& connection, ReadFrame& read);
@@ -123,48 +105,17 @@ class Server {
   std::optional<frame::Refusal> OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
                                               const std::shared_ptr<const SendList>& sends);
   std::optional<uint64_t> TableRoomOf(const std::string& application) const;
-  frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;
-  void NoteFailure(const Connection& connection);
-  void CountCrashes(const std::string& application);
-  void Retain(const Connection& connection, const Retention& change);
-  void SweepRetained(Instant now);
-  bool HasLetGo(uint32_t former_owner) const;
   void Rename(Connection& connection, InstanceId instance);
-  bool DeliverTo(Connection& connection);
   void OnConfirmed(const std::string& application, std::span<const Confirmation> confirmations);
   void OnPing(Connection& connection, const frame::Ping& ping);
   bool ReviewDisputes();
-  Instant ConsiderCandidate(Instant now, Connection& candidate);
-  void Admit(Connection& connection, frame::Attach attach);
-  void BeforeOwnerChanges(const std::string& application);
-  void Begin(Connection& connection, const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor);
-  OwnerSigns SignsOf(const std::string& application, InstanceId owner) const;
-  void OnWorkerAttach(Connection& connection, const frame::Attach& attach);
-  void AdmitWorker(Connection& connection, frame::Attach attach);
-  // `others` is why the ownerships end of the instances that are not among these workers.
-  void Regroup(const std::string& application, std::vector<WorkerId> workers, Ending others);
-  Instant ReviewWorkers(Instant now, const std::string& application, const Position& position);
-  Instant ListStayingWorkers(Instant now, const std::string& application, const Position& position,
-                             std::vector<WorkerId>& staying) const;
-  std::set<WorkerId> WorkersAtWork(const std::string& application, const Position& position,
-                                   std::span<const WorkerId> staying) const;
-  bool IsAskingWorkers(const std::string& application) const;
-  void FillVacantSeats(const std::string& application, const Position& position, std::span<const WorkerId> staying,
-                       std::span<const WorkerId> newcomers);
-  Instant Relieve(Instant now, const std::string& application, std::span<const WorkerId> staying, Postponed& postponed);
-  void AskToYield(const std::string& application, const std::set<WorkerId>& workers);
-  void DeposeWorker(const std::string& application, WorkerId worker, Ending ending);
-  void WatchConsumption(Instant now);
-  bool Replace(Instant now, Connection& stuck, Ending ending);
-  void Depose(Connection& connection, Ending ending, bool until_it_receives = false);
-  void TellOfDeposition(Connection& connection, InstanceId instance);  // to one that asks to resume
-  void AnswerInquiry(Connection& connection);
+  void PaceWrites(Duration since_last);
+  void Look(Instant now);
   void Announce(const Connection& connection);
   void AnnounceToAll();
   void FreeReplicatedCommits();
   Instant KeepOrdersFair(Instant now);
-  void ChangeTerm(Instant now);
-  Connection* FindAttached(std::string_view application, AssociationId association = {}) const;
+  void ChangeTerm(Instant now, const Service* service);
 
   const sctp::Config& config_;
   std::string pair_;
@@ -175,28 +126,19 @@ class Server {
   EventLog& log_;
   Counters& counters_;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
-  std::optional<Service> service_;
   uint32_t term_ = 1;
-  std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
   Instant asked_at_ = kLongAgo;
   Instant looked_at_ = kLongAgo;  // at how requests queue and messages age
   Instant proven_at_ = kLongAgo;
-  SendMemory send_memory_;
   Succession succession_;
   AbsenceClocks absences_{config_, log_};
   WorkerTimeout worker_timeout_;
-  std::map<std::string, Regrouping> regroupings_;  // the applications whose workers are to change
-  std::map<std::string, MessageAge> ages_;
-  std::map<std::string, FairOrder> orders_;
-  mutable std::map<std::string, AsideQueue> aside_queues_;  // each is made when it is first needed
-  std::map<std::string, RetainedReads> retained_reads_;     // likewise
-  size_t retaining_applications_ = 0;
-  Instant warned_of_retained_at_ = kLongAgo;
-  std::map<std::string, Redeliveries> redeliveries_;
-  std::optional<Disputes> disputes_;              // while there is a service
+  std::unique_ptr<Term> serving_;
   std::optional<Lineage> stepped_aside_from_;     // as in frame::Role
   std::map<std::string, Instant> old_libraries_;  // when one of each application was last refused
   Duration unfinished_for_{};
+  uint64_t messages_at_last_look_ = 0;
+  Duration write_interval_{};  // as in frame::Role
 };
 
 }  // namespace hitless::mailbox

@@ -44,6 +44,7 @@ struct Share {
   uint32_t seat = 0;
   uint32_t seats = 0;  // zero for a sole owner, who has everything
 
+  friend bool operator==(Share, Share) = default;
   bool is_workers() const { return seats != 0; }
   bool Has(AssociationId id) const { return !is_workers() || id.value % seats == seat; }
   AssociationId FirstFrom(AssociationId id) const { return id + (seat + seats - id.value % seats) % seats; }

@@ -71,7 +71,8 @@ bool Table::Apply(const TableChanged& fact, Before& before) {
     const ByteView packed = TakePacked(rest);
     const TableEntry entry = EntryAt(packed.data());
     const bool others_see_it =
-        fact.writer.seats > 1 && (entry.association == AssociationId{} || !fact.writer.Has(entry.association));
+        fact.all_leave_tombstones ||
+        (fact.writer.seats > 1 && (entry.association == AssociationId{} || !fact.writer.Has(entry.association)));
     const Trace usual = entry.value || others_see_it ? Trace::kRow : Trace::kNone;
     Set(++version, static_cast<uint16_t>(fact.writer.seat), packed, fact.restores ? Trace::kRestoredRow : usual,
         &before);

@@ -11,7 +11,7 @@ constexpr uint64_t kMostVersionsUntold = Table::kMostTombstones / 4;
 }  // namespace
 
 TableFeed::TableFeed(const Store& store, std::string application, const frame::Attach& attach, Share share)
-    : store_(store),
+    : store_(&store),
       application_(std::move(application)),
       share_(share),
       term_(attach.term),
@@ -19,17 +19,19 @@ TableFeed::TableFeed(const Store& store, std::string application, const frame::A
       reached_(attach.resuming ? attach.table_version : 0) {}
 
 const Table* TableFeed::FindTable() {
-  if (table_ == nullptr) table_ = store_.FindTable(application_);
+  if (table_ == nullptr) table_ = store_->FindTable(application_);
   return table_;
 }
 
-bool TableFeed::Load(ByteBuffer& out) {
+template <typename Piece>
+bool TableFeed::LoadAs(ByteBuffer& out) {
   const Table* const table = FindTable();
   if (table == nullptr) return true;
   if (table->forgotten_through() > std::max(reached_, began_at_)) reached_ = 0;
   if (reached_ == 0) began_at_ = table->version();
   for (int step = 0; step < kTableStepsPerTurn && out.size() < kTableBytesPerTurn; ++step) {
-    frame::TableEntries piece{.term = term_, .after = reached_, .table_bytes = table->charge()};
+    Piece piece{frame::TableEntries{.term = term_, .after = reached_, .table_bytes = table->charge()}};
+    piece.follows_ahead = std::exchange(was_ahead_, std::is_same_v<Piece, frame::TableAhead>);
     told_ = piece.through = reached_ = table->Pack(reached_, {share_, wants_deletions_ ? 0 : began_at_}, piece.entries);
     piece.may_replace = wants_deletions_ || reached_ > began_at_;
     AppendRecord(out, piece);
@@ -37,6 +39,9 @@ bool TableFeed::Load(ByteBuffer& out) {
   }
   return false;
 }
+
+template bool TableFeed::LoadAs<frame::TableEntries>(ByteBuffer& out);
+template bool TableFeed::LoadAs<frame::TableAhead>(ByteBuffer& out);
 
 TableFeed::Standing TableFeed::Tell(ByteBuffer& out, int64_t& credit, RequestNumber last_request) {
   const Table* const table = share_.seats > 1 ? FindTable() : nullptr;

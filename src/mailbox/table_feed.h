@@ -18,14 +18,19 @@ class TableFeed {
   TableFeed(const Store& store, std::string application, const frame::Attach& attach, Share share);
 
   // Returns whether the instance now has all of its part, as that stands.
-  bool Load(ByteBuffer& out);
+  bool Load(ByteBuffer& out) { return LoadAs<frame::TableEntries>(out); }
+  bool LoadAhead(ByteBuffer& out) { return LoadAs<frame::TableAhead>(out); }  // before the share is its own
+  bool is_behind() { return !told_ || reached_ < FindTable()->version(); }    // of a table that exists
+  Share share() const { return share_; }
   // `last_request` is the worker's last that has been carried out.
   Standing Tell(ByteBuffer& out, int64_t& credit, RequestNumber last_request);
 
  private:
+  template <typename Piece>
+  bool LoadAs(ByteBuffer& out);
   const Table* FindTable();
 
-  const Store& store_;
+  const Store* store_;
   std::string application_;
   Share share_;
   uint32_t term_;
@@ -33,6 +38,7 @@ class TableFeed {
   const Table* table_ = nullptr;  // once it exists
   uint64_t began_at_ = 0;         // the table's version when the load began
   uint64_t reached_;
+  bool was_ahead_ = false;        // the last piece
   std::optional<uint64_t> told_;  // the version in the last frame
 };
 

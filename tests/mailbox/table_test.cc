@@ -110,6 +110,49 @@ TEST_F(Tables, NewWorkerGetsOneStateOfALargePartThatChangesMeanwhile) {
   EXPECT_TRUE(first.copy == second.copy);
 }
 
+// A third worker joins while the first works. Returns for how many milliseconds the first was without an ownership.
+class TablesAndANewcomer : public Tables {
+ protected:
+  int Join(const std::function<void(int step)>& work) {
+    for (int piece = 0; piece < 16; ++piece, Settle(5ms))
+      EXPECT_TRUE(first.Commit(PutMany({}, piece * 1000, 1000, 1000)));
+    Settle();
+    third.application = &Start({.worker = true});
+    int stalled = 0;
+    for (int step = 0; step < 500; ++step, Run(1ms)) {
+      for (Keeper* const keeper : {&first, &second, &third}) {
+        if (!keeper->Receive().empty()) std::ignore = keeper->Commit({});
+      }
+      first.Commit({}) ? work(step) : void(++stalled);
+    }
+    EXPECT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 3);
+    return stalled;
+  }
+
+  Keeper third;
+};
+
+TEST_F(TablesAndANewcomer, OthersWorkOnWhileTheirNewPartsAreSent) {
+  EXPECT_LT(Join([](int) {}), 10);
+  EXPECT_EQ(third.copy.size(), 16000);
+  EXPECT_TRUE(first.copy == third.copy && second.copy == third.copy);
+}
+
+TEST_F(TablesAndANewcomer, EntryThatItsWorkerDeletesMeanwhileDoesNotReachTheNext) {
+  AssociationId moving = firsts;
+  while (moving.value % 6 != 2) moving = a().replica->Open();  // from the first seat to the third
+  Settle();
+  ASSERT_TRUE(first.Commit(Put(moving, "gone", "soon")));
+  ASSERT_TRUE(first.Commit(Put(moving, "stays", "here")));
+  Join([&](int step) {
+    if (step != 40) return;
+    ASSERT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 2);
+    ASSERT_TRUE(first.Commit(Delete(moving, "gone")));
+  });
+  EXPECT_TRUE(third.copy.contains({moving.value, "stays"}));
+  EXPECT_FALSE(third.copy.contains({moving.value, "gone"}));
+}
+
 TEST_F(Tables, WorkerThatHasMissedAForgottenDeletionIsGivenItsPartAnew) {
   Kill(*second.application);
   second.application = &Start({.worker = true, .receive_buffer = 4096});

@@ -1,6 +1,5 @@
-// How the server has workers take turns at vacant seats. relief.h has the rule.
-#include "mailbox/connection.h"
-#include "mailbox/server.h"
+// How workers take turns at vacant seats. relief.h has the rule.
+#include "mailbox/seat_planner.h"
 
 namespace hitless::mailbox {
 namespace {
@@ -18,16 +17,17 @@ void ListVacantSeats(const Position& position, std::span<const WorkerId> staying
 }  // namespace
 
 // Some seat is vacant. Returns when to be called again.
-Instant Server::Relieve(Instant now, const std::string& application, std::span<const WorkerId> staying,
-                        Postponed& postponed) {
+Instant SeatPlanner::Relieve(Instant now, const std::string& application, std::span<const WorkerId> staying,
+                             Postponed& postponed) {
   using Step = Relief::Step;
   Relief& relief = postponed.relief;
-  const Mailbox& mailbox = *service_->store.Find(application);
+  const Mailbox& mailbox = *service_.store.Find(application);
   const Position& position = mailbox.position();
   if (std::ranges::count(staying, relief.worker) == 0 && relief.step != Step::kWorking)
     relief.Enter(Step::kWorking, now);
   if (relief.step == Step::kMoving) {
-    const Connection* const mover = FindAttached(application, position.ShareOf(relief.worker).FirstFrom({}));
+    const Connection* const mover =
+        FindAttached(connections_, application, position.ShareOf(relief.worker).FirstFrom({}));
     const bool has_arrived = mover != nullptr && mover->attachment->is_welcomed() && !mover->attachment->in_trial_of();
     if (!has_arrived && now < relief.until) return relief.until;
     relief.Enter(Step::kWorking, now + Relief::kTurn);
@@ -61,11 +61,11 @@ Instant Server::Relieve(Instant now, const std::string& application, std::span<c
 
   const uint32_t own = position.ShareOf(relief.worker).seat;
   const WorkerId gone = position.seats[next.seat].worker;
-  DeposeWorker(application, gone, Ending::kFailed);
-  DeposeWorker(application, relief.worker, Ending::kAsked);
-  BeforeOwnerChanges(application);
-  service_->recorder.Record(SeatPassed{application, own, gone});
-  service_->recorder.Record(SeatPassed{application, next.seat, relief.worker});
+  ownerships_.DeposeWorker(application, gone, Ending::kFailed);
+  ownerships_.DeposeWorker(application, relief.worker, Ending::kAsked);
+  ownerships_.BeforeOwnerChanges(application);
+  service_.recorder.Record(SeatPassed{application, own, gone});
+  service_.recorder.Record(SeatPassed{application, next.seat, relief.worker});
   relief.Rotate(own);
   relief.Enter(Step::kMoving, now + Relief::kLongestMove);
   return now;

@@ -1,40 +1,43 @@
-// How the server finds a message that crashes its application, with `max_deliveries`. redeliveries.h has the rule.
-#include <fmt/core.h>
+#include "mailbox/crashes.h"
 
-#include "mailbox/connection.h"
-#include "mailbox/server.h"
+#include <fmt/core.h>
 
 namespace hitless::mailbox {
 
-void Server::NoteFailure(const Connection& connection) {
+void Crashes::NoteFailure(const Connection& connection) {
   const std::optional<InHand> work = connection.work();
   if (work && config_.max_deliveries.contains(connection.application))
     redeliveries_[connection.application].OnVanished(connection.instance, *work);
 }
 
-void Server::CountCrashes(const std::string& application) {
+void Crashes::NoteReturn(const Connection& connection) {
+  if (const auto counted = redeliveries_.find(connection.application); counted != redeliveries_.end())
+    counted->second.OnReturned(connection.instance);
+}
+
+void Crashes::OnOwnerChanges(const std::string& application) {
   const auto limit = config_.max_deliveries.find(application);
   const auto counted = redeliveries_.find(application);
   if (limit == config_.max_deliveries.end() || counted == redeliveries_.end()) return;
-  const Mailbox& mailbox = *service_->store.Find(application);
+  const Mailbox& mailbox = *service_.store.Find(application);
   for (const DeliveryNumber deadly : counted->second.OnOwnerChanges(mailbox, limit->second)) {
-    std::optional<AsideQueue::Entry> waiting = AsideOf(application)->FindWaiting(deadly);
+    std::optional<AsideQueue::Entry> waiting = aside_.AsideOf(application)->FindWaiting(deadly);
     // A worker that has been given the message since must be able to commit it.
-    if (!waiting || FindAttached(application, mailbox.Find(deadly)->association()) != nullptr) continue;
+    if (!waiting || FindAttached(connections_, application, mailbox.Find(deadly)->association()) != nullptr) continue;
     waiting->item.reason = AsideItem::Reason::kDeadly;
-    if (!AsideOf(application)->Skip(*waiting, most_aside_bytes())) continue;
+    if (!aside_.AsideOf(application)->Skip(*waiting, AsideDesk::MostAsideBytes(config_))) continue;
     log_.Write(Severity::kAlarm, "message_set_aside",
                fmt::format("{} instances of '{}' in a row have ended over message {}, so it is set aside.",
                            limit->second, application, waiting->item.name));
   }
 }
 
-bool Server::DeliverTo(Connection& connection) {
+bool Crashes::DeliverTo(Connection& connection) {
   Attachment& attachment = *connection.attachment;
   const auto counted = redeliveries_.find(connection.application);
   if (counted == redeliveries_.end() || !config_.max_deliveries.contains(connection.application))
     return attachment.Deliver();
-  const Mailbox& mailbox = *service_->store.Find(connection.application);
+  const Mailbox& mailbox = *service_.store.Find(connection.application);
   const Trial::Limit limit =
       attachment.trial().Look(connection.last_heard, mailbox, attachment.share(), counted->second,
                               config_.max_deliveries.at(connection.application));

@@ -79,6 +79,7 @@ class Importer {
       if (line.value("line", uint64_t{0}) == 1) Begin(line.at("lines"));
       ++reached_.line;
       if (line.value("line", reached_.line) != reached_.line) reached_ = {};
+      if (reached_.lines > 0) reached_.lines = std::max(reached_.lines, line.value("lines", uint64_t{0}));
     }
     return absl::OkStatus();
   } catch (const Line::exception& error) {

@@ -15,8 +15,8 @@ const char* NameOf(Item::Reason reason);
 
 // Each line says where it stands in its export, so that an export that was cut off between two lines shows it.
 struct Place {
-  uint64_t line = 0;  // from 1
-  uint64_t lines = 0;
+  uint64_t line = 0;   // from 1
+  uint64_t lines = 0;  // at least; a later line may know of more
 };
 // One line of JSON, with the payload in hexadecimal.
 std::string Export(const Item& item, std::optional<Place> place = std::nullopt);

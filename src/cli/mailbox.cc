@@ -47,8 +47,7 @@ class RemoteMailbox {
   absl::Status Sync() const { return client_.Command("/sync").status(); }
 
   // Those with one of the names, or all if there is none. It does not chase messages that arrive meanwhile.
-  absl::StatusOr<std::vector<Entry>> Read(bool waiting, const std::vector<std::string>& names) const {
-    std::vector<Entry> entries;
+  absl::Status Visit(bool waiting, const std::vector<std::string>& names, auto&& visit) const {
     std::set<std::string> missing(names.begin(), names.end());
     for (uint64_t after = 0, before = 1, last = UINT64_MAX; after != before && after < last;) {
       const absl::StatusOr<Json> page = Ask("list", {{"after", after}, {"waiting", waiting}});
@@ -62,13 +61,20 @@ class RemoteMailbox {
         Decoder decoder(AsBytes(encoded));
         decoder(entry.item);
         if (!decoder.ok()) return absl::DataLossError("The gateway has listed a message that cannot be read.");
-        if (names.empty() || missing.erase(entry.item.name) != 0) entries.push_back(std::move(entry));
+        if (names.empty() || missing.erase(entry.item.name) != 0) visit(std::move(entry));
       }
       if (!names.empty() && missing.empty()) break;
     }
-    if (missing.empty()) return entries;
+    if (missing.empty()) return absl::OkStatus();
     return absl::NotFoundError(
         fmt::format("No message named {} {}.", *missing.begin(), waiting ? "waits" : "is set aside"));
+  }
+
+  absl::StatusOr<std::vector<Entry>> Read(bool waiting, const std::vector<std::string>& names) const {
+    std::vector<Entry> entries;
+    const absl::Status status = Visit(waiting, names, [&](Entry entry) { entries.push_back(std::move(entry)); });
+    if (!status.ok()) return status;
+    return entries;
   }
 
  private:
@@ -102,6 +108,24 @@ Outcome ExportMessages(const std::vector<RemoteMailbox::Entry>& entries) {
     std::puts(aside::Export(item, place).c_str());
   }
   return SaveExport(stdout, "-") ? Outcome(Exit::kDone) : absl::DataLossError("Cannot write the export.");
+}
+
+// A backlog may be larger than this machine's memory, and nobody knows its end beforehand. So each message is printed
+// once the next has come, and its line says that one more follows.
+Outcome ExportBacklog(const RemoteMailbox& mailbox) {
+  std::optional<aside::Item> latest;
+  uint64_t line = 0;
+  const auto print_latest = [&](bool more) {
+    if (latest) std::puts(aside::Export(*latest, aside::Place{line, line + more}).c_str());
+  };
+  absl::Status status = mailbox.Visit(/*waiting=*/true, {}, [&](RemoteMailbox::Entry entry) {
+    print_latest(/*more=*/true);
+    latest = std::move(entry.item);
+    ++line;
+  });
+  print_latest(/*more=*/!status.ok());
+  if (!SaveExport(stdout, "-")) status.Update(absl::DataLossError("Cannot write the export."));
+  return status.ok() ? Outcome(Exit::kDone) : status;
 }
 
 // It prints all that it has found, even if it fails.
@@ -256,6 +280,7 @@ Outcome Mailbox(const host::Config& config, const std::string& verb, const Mailb
   if (!mailbox.ok()) return mailbox.status();
   if (verb == "import") return ImportMessages(*mailbox);
   if (verb == "export" && !options.waiting && !options.set_aside) return ExportOneList(config, pair, *mailbox, options);
+  if (verb == "export" && options.waiting && options.names.empty()) return ExportBacklog(*mailbox);
   if (options.retained) return DropRetained(pair, options.application);
   if (verb == "feed" && !options.force) AwaitEndOfReaders(pair, options.application);
   const auto entries = mailbox->Read(options.waiting || verb == "skip", options.names);

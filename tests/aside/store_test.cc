@@ -85,6 +85,12 @@ TEST_F(AsideTest, AnExportThatIsCutOffIsRefusedButChosenLinesAreNot) {
   EXPECT_EQ(ObjectionToImport(line(2)), "");
 }
 
+TEST_F(AsideTest, AnExportWhoseLinesOnlySayThatOneMoreFollowsShowsACutToo) {
+  const auto line = [](uint64_t number, uint64_t lines) { return Export(Named("n"), Place{number, lines}) + "\n"; };
+  EXPECT_THAT(ObjectionToImport(line(1, 2) + line(2, 3) + line(3, 4)), HasSubstr("cut off after 3"));
+  EXPECT_EQ(ObjectionToImport(line(1, 2) + line(2, 3) + line(3, 3)), "");
+}
+
 TEST_F(AsideTest, ASpoolsExportIsImportedOnlyIfItIsWhole) {
   const std::string head = R"({"type":"spool","messages":0,"sends":1})"
                            "\n";

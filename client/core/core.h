@@ -31,7 +31,6 @@ class Core {
   void Receive(std::vector<Event>& events, size_t limit);  // appends
   void Recycle(std::span<Event> events) { inbox_.Recycle(events); }
   bool readable() const;
-  bool gathers() const { return std::ranges::any_of(links_, &Link::gathers); }  // requests, until the next deadline
 
   // A request belongs to the ownership in which it began. In any later one its cause comes again.
   OwnershipNumber ownership() const { return inbox_.ownership(); }

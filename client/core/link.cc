@@ -76,11 +76,6 @@ Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outl
                  frame::Ping{presence.instance, now, echoed_, presence.occupation, outlived, presence.has_finished});
   }
   if (!output_.empty()) {
-    constexpr Duration kLongestGathering = 2ms;
-    constexpr size_t kWorthAWrite = 32 * kKiB;
-    const Instant due = written_at_ + std::min(role_.write_interval, kLongestGathering);
-    if (now < due && pinged_at_ != now && output_.size() < kWorthAWrite) return due;
-    written_at_ = now;
     transport_.Write(endpoint_, output_);
     output_.clear();
   }

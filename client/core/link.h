@@ -49,8 +49,6 @@ class Link {
   void ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers);
 
   Bytes& output() { return output_; }
-  bool gathers() const { return !output_.empty(); }  // after Flush, as the Role has asked
-  void Hurry() { written_at_ = kLongAgo; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.
   Instant Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived);
 
@@ -66,7 +64,6 @@ class Link {
   Instant last_heard_ = kLongAgo;
   Instant pinged_at_ = kLongAgo;
   Instant asked_at_ = kLongAgo;  // anything, by a frame other than Ping
-  Instant written_at_ = kLongAgo;
   Instant echoed_ = kLongAgo;
   Instant last_flush_ = kLongAgo;
   Presence announced_;

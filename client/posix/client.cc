@@ -275,9 +275,7 @@ class ThreadedClient : public Client {
 
   // Gives up the lock before it writes.
   void Flush(std::unique_lock<std::mutex>& lock) {
-    if (const Instant deadline = FlushCore();
-        deadline < wakes_at_ || (core_.gathers() && !std::exchange(will_write_, true)))
-      sockets_->Wake();
+    if (FlushCore() < wakes_at_) sockets_->Wake();
     const Sockets::Streams streams = sockets_->streams();
     lock.unlock();
     Sockets::Push(streams);
@@ -314,22 +312,21 @@ class ThreadedClient : public Client {
       if (exits) core_.OnClosing();
       const Instant deadline = wakes_at_ = FlushCore();
       const bool readable = core_.readable();
-      const Instant write_due = (will_write_ = core_.gathers()) ? deadline : kNever;
       const Sockets::Streams streams = sockets_->streams();
       lock.unlock();
       if (readable) readable_.notify_one();
       progress_.notify_all();
       Sockets::Push(streams);
       if (exits) exit_ = Exit::kTold;
-      ReadUntilNeeded(streams, deadline, write_due);
+      ReadUntilNeeded(streams, deadline);
     }
   }
 
   // For as long as a busy caller decodes, it keeps the core's timers too.
-  void ReadUntilNeeded(const Sockets::Streams& streams, Instant deadline, Instant write_due) {
+  void ReadUntilNeeded(const Sockets::Streams& streams, Instant deadline) {
     for (;;) {
       const Sockets::Found found = sockets_->Wait(streams, deadline - Now());
-      deadline = std::min(caller_decodes_until_.load(), write_due);
+      deadline = caller_decodes_until_;
       if (found.woken || deadline <= Now()) return;
       if (found.news) LeaveToCaller();
     }
@@ -350,7 +347,6 @@ class ThreadedClient : public Client {
   std::unique_ptr<Sockets> sockets_;
   Core core_;
   Instant wakes_at_ = kLongAgo;  // the thread's
-  bool will_write_ = false;      // It knows of the requests that the core gathers.
   std::atomic<Instant> last_request_ = kLongAgo;
   std::atomic<Instant> caller_decodes_until_ = kLongAgo;
   std::atomic<bool> left_to_caller_ = false;  // bytes have been read, and not decoded

@@ -337,9 +337,8 @@ struct Role {
   // The last lineage that this process has stopped serving without a handover. It keeps its copy until a successor or a
   // spool has each unconsumed message.
   std::optional<Lineage> stepped_aside_from;
-  DeliveryNumber doubted;     // From 2.0.1 only: any instance may have had the deliveries up to here from a spool.
-  std::string spool_waits;    // If one does: for which machine, and what an operator can do.
-  Duration write_interval{};  // The gateway is busy, and would rather have requests gathered for so long.
+  DeliveryNumber doubted;   // From 2.0.1 only: any instance may have had the deliveries up to here from a spool.
+  std::string spool_waits;  // If one does: for which machine, and what an operator can do.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -349,8 +348,7 @@ struct Role {
           Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(second_constant),
           Appended(self.endpoints), Appended(self.revision), Appended(self.spool), Appended(self.last_read),
           Appended(self.request_window), Appended(self.table_room), Appended(self.is_watching),
-          Appended(self.stepped_aside_from), Appended(self.doubted), Appended(self.spool_waits),
-          Appended(self.write_interval));
+          Appended(self.stepped_aside_from), Appended(self.doubted), Appended(self.spool_waits));
   }
 };
 

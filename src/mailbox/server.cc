@@ -470,7 +470,6 @@ void Server::Announce(const Connection& connection) {
   if (connection.attachment) {
     role.last_read = connection.attachment->last_request();
     role.request_window = connection.window.size();
-    role.write_interval = write_interval_;
     role.is_watching = connection.attachment->is_watched();
   }
   if (serving_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
@@ -489,7 +488,7 @@ void Server::AnnounceToAll() {
 Instant Server::Flush(Instant now) {
   if (serving_) serving_->service.engine.SetAbsences(now, absences_.absences());
   if (now >= looked_at_ + frame::kRoleInterval) {
-    PaceWrites(now - std::exchange(looked_at_, now));
+    looked_at_ = now;
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));
     if (serving_) Look(now);
   }
@@ -516,14 +515,6 @@ Instant Server::Flush(Instant now) {
     deadline = std::min(deadline, connection->attachment->Flush(now));
   }
   return deadline;
-}
-
-// Each write of a library costs us a TCP segment and a TLS record, which is as much as twenty messages in it.
-void Server::PaceWrites(Duration since_last) {
-  constexpr Duration kBetweenMessagesWhenBusy = 6us;
-  const uint64_t messages = counters_.sends + counters_.deliveries;
-  const uint64_t recent = messages - std::exchange(messages_at_last_look_, messages);
-  write_interval_ = recent >= static_cast<uint64_t>(since_last / kBetweenMessagesWhenBusy) ? 1ms : 0ms;
 }
 
 void Server::Look(Instant now) {

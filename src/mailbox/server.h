@@ -109,7 +109,6 @@ class Server {
   void OnConfirmed(const std::string& application, std::span<const Confirmation> confirmations);
   void OnPing(Connection& connection, const frame::Ping& ping);
   bool ReviewDisputes();
-  void PaceWrites(Duration since_last);
   void Look(Instant now);
   void Announce(const Connection& connection);
   void AnnounceToAll();
@@ -137,8 +136,6 @@ class Server {
   std::optional<Lineage> stepped_aside_from_;     // as in frame::Role
   std::map<std::string, Instant> old_libraries_;  // when one of each application was last refused
   Duration unfinished_for_{};
-  uint64_t messages_at_last_look_ = 0;
-  Duration write_interval_{};  // as in frame::Role
 };
 
 }  // namespace hitless::mailbox

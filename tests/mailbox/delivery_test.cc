@@ -99,29 +99,6 @@ TEST_F(Sends, AreAcceptedOnlyOnceTheFollowerHasThem) {
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("one", "two"));
 }
 
-TEST_F(Sends, AreGatheredForAMillisecondOnlyWhileTheGatewayIsBusy) {
-  const AssociationId id = a().replica->Open("app", 64 * kMiB);
-  Application& application = StartOwner();
-  application.Receive();
-  const auto is_gathered = [&] {
-    for (const char* text : {"first", "second"}) {
-      EXPECT_EQ(application.Send(id, text), Status::kOk);
-      application.core.Flush(now += 100us);
-    }
-    const bool gathers = application.core.gathers();
-    application.core.Flush(now += 1ms);
-    EXPECT_FALSE(application.core.gathers());
-    return gathers;
-  };
-  EXPECT_FALSE(is_gathered());
-  for (int millisecond = 0; millisecond < 120; ++millisecond, Run(1ms)) {
-    for (int count = 0; count < 400; ++count) ASSERT_EQ(application.Send(id, "x"), Status::kOk);
-  }
-  EXPECT_TRUE(is_gathered());
-  Run(200ms);
-  EXPECT_FALSE(is_gathered());
-}
-
 TEST_F(Sends, FullQueueRefusesAtOnceAndSlowsNoOtherAssociation) {
   const AssociationId slow = a().replica->Open("app", sctp::Charge(1));
   const AssociationId quick = a().replica->Open();

@@ -8,6 +8,8 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 ## The designs of 3.0.0
 
 - [proxy](proxy.md): A pool of backends in place of an application.
+- [runs](runs.md): Runs in the mailbox, and commits that only clear marks.
+- [table-ahead](table-ahead.md): A worker that joins no longer stalls the others for the table.
 - [seal](seal.md): A spool is offered only once no machine can have a later copy.
 - [proof-only](proof-only.md): Nothing resumes without proof, so a boot of both machines restarts the associations.
 - [wal-manifest](wal-manifest.md): How a missing file of the WAL is noticed.

@@ -74,3 +74,12 @@ They have [a list of their own](changed-tests-3.0.0-closing.md).
 
 `tests/promises/proxied.py` first excused a killed backend's messages only at the end of each stream. Seed 2 failed on one that a paused primary had never confirmed, while it had got the next.
 The rule now reads the wire: a message is excused only if no SACK covered it. So a confirmed one at the end of a stream now counts as lost. The seed's records pass, and the rule finds the SACK for 100 of 100 delivered messages.
+
+## Runs in the mailbox (not yet checked by another)
+
+| before | now |
+| --- | --- |
+| `AsideAndModel.*` | `DeliveriesAndModel.*`, the same comparison for the container that has replaced it |
+| the mutant `message-overtakes-a-notice-in-its-frames` | Gone with the two lists of frames. `notice-goes-to-the-first-worker-too` is new. |
+| the fixture `interrupt` of `test_interruptions.py` raises in `from_native` | It raises in `all_from_native`, at the same moment. |
+| `LoanTest` reads `Send` frames of consecutive numbers | They skip a number, since the reader would otherwise gather them into one. |

@@ -1,5 +1,7 @@
 # A mailbox that costs the loop little
 
+[Runs](runs.md) have replaced the slots of the deliveries aside, and the counted references.
+
 **Decision.** The mailbox stays on the loop, and the loop touches no payload of it. The thread that decrypts a request also decodes it and makes its payloads, and the thread that encrypts a delivery
 also copies it. Checkpoints and the deliveries aside are changed in place. No fact or frame has changed.
 

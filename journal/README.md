@@ -7,6 +7,12 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 
 ## The designs of 3.0.0
 
+- [where-the-time-goes](where-the-time-goes.md): The limit at ten pairs' load, and the phases of a power cut.
+- [rings-behind-the-firewall](rings-behind-the-firewall.md): The peers' packets arrive in shared memory, after the host's firewall.
+- [shard-by-tag](shard-by-tag.md): A packet's tag names its shard.
+- [sctp-work-per-message](sctp-work-per-message.md): What a shard no longer waits for.
+- [standby-fork](standby-fork.md): The standby applies batches in shards.
+- [gathering-syncs](gathering-syncs.md): Small batches share a sync.
 - [proxy](proxy.md): A pool of backends in place of an application.
 - [runs](runs.md): Runs in the mailbox, and commits that only clear marks.
 - [table-ahead](table-ahead.md): A worker that joins no longer stalls the others for the table.

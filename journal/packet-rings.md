@@ -1,5 +1,7 @@
 # Packet rings or ordinary sockets
 
+**Replaced** by [rings behind the firewall](rings-behind-the-firewall.md).
+
 **Decision.** The gateway uses ordinary sockets by default, with a set of its own for each send queue. With `packet_rings` it receives through a ring that it shares with the kernel, and sends whole frames.
 Rings save 3 to 28% of the processor time, but they pass by the host's firewall and IPsec, and they did not reliably shorten the p99.
 

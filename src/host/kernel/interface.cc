@@ -20,18 +20,27 @@ constexpr Duration kLocalRouteWithin = 100ms;  // The worker waits for a lock. A
 
 uint8_t AddressFamily(Family family) { return family == Family::kIpv4 ? AF_INET : AF_INET6; }
 
+const nlattr* FindAttribute(uint16_t type, const void* first, const void* end) {
+  for (auto* attribute = static_cast<const nlattr*>(first);
+       mnl_attr_ok(attribute, static_cast<const char*>(end) - reinterpret_cast<const char*>(attribute));
+       attribute = mnl_attr_next(attribute)) {
+    if (mnl_attr_get_type(attribute) == type) return attribute;
+  }
+  return nullptr;
+}
+
+const nlattr* FindAttribute(uint16_t type, const nlmsghdr* message, size_t header_size) {
+  return FindAttribute(type, mnl_nlmsg_get_payload_offset(message, header_size), mnl_nlmsg_get_payload_tail(message));
+}
+
 std::optional<IpNetwork> AddressIn(const nlmsghdr* message, int interface_index) {
   const auto* header = static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(message));
   if (static_cast<int>(header->ifa_index) != interface_index) return std::nullopt;
-  const auto* end = static_cast<const char*>(mnl_nlmsg_get_payload_tail(message));
-  for (auto* attribute = static_cast<const nlattr*>(mnl_nlmsg_get_payload_offset(message, sizeof *header));
-       mnl_attr_ok(attribute, end - reinterpret_cast<const char*>(attribute)); attribute = mnl_attr_next(attribute)) {
-    if (mnl_attr_get_type(attribute) != IFA_ADDRESS) continue;
-    const auto address = IpAddress::FromBytes(
-        {static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)});
-    if (address) return IpNetwork{*address, header->ifa_prefixlen};
-  }
-  return std::nullopt;
+  const nlattr* const attribute = FindAttribute(IFA_ADDRESS, message, sizeof *header);
+  if (attribute == nullptr) return std::nullopt;
+  const auto address = IpAddress::FromBytes(
+      {static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)});
+  return address ? std::optional(IpNetwork{*address, header->ifa_prefixlen}) : std::nullopt;
 }
 
 ifreq Inquire(const std::string& name, int socket, unsigned long what) {
@@ -177,6 +186,20 @@ bool Interface::FollowName() {
 
 bool Interface::Exists() const {
   return Inquire(name_, mnl_socket_get_fd(socket_.get()), SIOCGIFINDEX).ifr_ifindex == index_;
+}
+
+int Interface::Vrf() {
+  Message lookup(RTM_GETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = index_});
+  int vrf = 0;
+  Request(lookup, [&](const nlmsghdr* link) {
+    const nlattr* const master = FindAttribute(IFLA_MASTER, link, sizeof(ifinfomsg));
+    const nlattr* const info = FindAttribute(IFLA_LINKINFO, link, sizeof(ifinfomsg));
+    if (master == nullptr || info == nullptr) return;
+    const nlattr* const kind = FindAttribute(IFLA_INFO_SLAVE_KIND, mnl_attr_get_payload(info), mnl_attr_next(info));
+    if (kind != nullptr && std::string_view(mnl_attr_get_str(kind)) == "vrf")
+      vrf = static_cast<int>(mnl_attr_get_u32(master));
+  });
+  return vrf;
 }
 
 bool Interface::HasCarrier() const {

@@ -43,6 +43,7 @@ class Interface {
   const std::string& name() const { return name_; }
   int index() const { return index_; }
   bool HasCarrier() const;
+  int Vrf();                                   // the index of the one that it is in, or zero
   std::optional<Mac> EthernetAddress() const;  // none if it is not an Ethernet
 
  private:

@@ -4,6 +4,8 @@
 
 #include "base/assert.h"
 
+#include "host/kernel/interface.h"
+
 namespace hitless::host::kernel {
 
 size_t CounterpartOf(const Config& config, size_t index) {
@@ -42,6 +44,18 @@ std::vector<Layout> LayOut(const Config& config) {
     if (own[counterpart].Contains(mate[index].address)) layout.mate_on_segment.push_back(mate[index].address);
   }
   return layouts;
+}
+
+int VrfOf(const Config& config, const IpAddress& address) {
+  if (config.interfaces.empty()) return 0;
+  std::string name = config.interfaces.front();
+  for (const Layout& layout : LayOut(config)) {
+    for (const std::vector<IpNetwork>& networks : layout.service) {
+      if (std::ranges::count(networks, address, &IpNetwork::address) > 0) name = layout.interface;
+    }
+  }
+  absl::StatusOr<Interface> interface = Interface::Open(name);
+  return interface.ok() ? interface->Vrf() : 0;
 }
 
 }  // namespace hitless::host::kernel

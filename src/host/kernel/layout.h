@@ -15,6 +15,9 @@ struct Layout {
 // routed, and it belongs with our address that has the same place among those of its family.
 std::vector<Layout> LayOut(const Config& config);
 
+// The index of the VRF in which a service address belongs, or zero. Any other address counts as the first interface's.
+int VrfOf(const Config& config, const IpAddress& address);
+
 // The index of our address that stands for the mate's address number `index`.
 size_t CounterpartOf(const Config& config, size_t index);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/config/parts.h"
+#include "host/kernel/layout.h"
 #include "sctp/state/control.h"
 #include "wire/ip_fragments.h"
 
@@ -44,8 +45,9 @@ absl::Status PeerNetwork::Open(const Config& config, bool also_bare_ip) {
   for (const Side side : kSides) {
     if (side != sctp.side && !config.node.pair.adoption) continue;
     for (const IpAddress& local : sctp.addresses[Index(side)]) {
-      status.Update(Open(local, sctp::Transport::kUdp, config.ports.sctp_udp));
-      if (also_bare_ip || UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0));
+      const int vrf = kernel::VrfOf(KernelPart(config), local);
+      status.Update(Open(local, sctp::Transport::kUdp, config.ports.sctp_udp, vrf));
+      if (also_bare_ip || UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0, vrf));
     }
   }
   status.Update(OpenUplinks(KernelPart(config)));
@@ -77,9 +79,9 @@ void PeerNetwork::LoadRings() {
 
 void PeerNetwork::FollowInterfaces() { std::ranges::for_each(uplinks_, &Uplink::FollowInterface); }
 
-absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
+absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port, int vrf) {
   if (Find(local, transport)) return absl::OkStatus();
-  auto socket = PeerSocket::Open(local, transport, udp_port, sender_.queue_count(), log_, rings_.get());
+  auto socket = PeerSocket::Open(local, transport, udp_port, sender_.queue_count(), log_, rings_.get(), vrf);
   if (!socket.ok()) return socket.status();
   const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
   for (const PacketQueue queue : opened.queues()) {

@@ -54,7 +54,7 @@ class PeerNetwork {
   Instant ReadForLoop(Intake& intake, Duration between_reads);
   Instant OldestHelperRead() const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
-  absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
+  absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port, int vrf);
   void LoadRings();
   void ReadFrom(PacketSource source, PacketQueue queue, const PeerSocket* with_errors = nullptr);
   absl::Status OpenUplinks(const kernel::Config& config);

@@ -107,8 +107,9 @@ Duration AgeOfLatestIn(int socket) {
 }  // namespace
 
 absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
-                                            unsigned senders, EventLog& log, PacketRings* rings) {
+                                            unsigned senders, EventLog& log, PacketRings* rings, int vrf) {
   PeerSocket socket(local, transport, udp_port);
+  socket.vrf_ = vrf;
   socket.queues_ = std::span(kPacketQueues).first(rings ? 1 : kPacketQueues.size());
   absl::Status status;
   for (const PacketQueue queue : socket.queues_) {
@@ -120,7 +121,7 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
   if (!status.ok()) return status;
 
-  if (auto raw = BindSocket({local, 0}, SOCK_RAW, IPPROTO_RAW); raw.ok()) {
+  if (auto raw = BindSocket({local, 0}, SOCK_RAW, IPPROTO_RAW, /*share_port=*/false, vrf); raw.ok()) {
     socket.fragment_sender_ = *std::move(raw);
     PrepareToSend(socket.fragment_sender(), local.family());
   }
@@ -141,8 +142,9 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
 }
 
 absl::StatusOr<FileDescriptor> PeerSocket::NewSocket(bool shares_port) const {
-  if (transport_ == sctp::Transport::kUdp) return BindSocket({local_, udp_port_}, SOCK_DGRAM, IPPROTO_UDP, shares_port);
-  absl::StatusOr<FileDescriptor> socket = BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+  if (transport_ == sctp::Transport::kUdp)
+    return BindSocket({local_, udp_port_}, SOCK_DGRAM, IPPROTO_UDP, shares_port, vrf_);
+  absl::StatusOr<FileDescriptor> socket = BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP, /*share_port=*/false, vrf_);
   // Or it would get what is sent to any group of the host's, whatever it is bound to (RFC 9260, 8.4).
   if (socket.ok() && local_.family() == Family::kIpv6) SetOption(socket->get(), IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0);
   return socket;

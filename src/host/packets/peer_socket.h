@@ -14,7 +14,7 @@ namespace hitless::host {
 class PeerSocket {
  public:
   static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
-                                         unsigned senders, EventLog& log, PacketRings* rings = nullptr);
+                                         unsigned senders, EventLog& log, PacketRings* rings = nullptr, int vrf = 0);
 
   // Those for which it has sockets.
   std::span<const PacketQueue> queues() const { return queues_; }
@@ -61,6 +61,7 @@ class PeerSocket {
   IpAddress local_;
   sctp::Transport transport_;
   uint16_t udp_port_;
+  int vrf_ = 0;
 };
 
 }  // namespace hitless::host

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "host/config/parts.h"
+#include "host/kernel/layout.h"
 #include "pair/search.h"
 
 namespace hitless::host {
@@ -27,11 +29,12 @@ RoutedSockets::RoutedSockets(const Config& config, EventLoop& loop, EventLog& lo
     return std::ranges::any_of(config.machines,
                                [&](const Machine& each) { return each.link == address || each.management == address; });
   };
+  const auto vrf_of = [part = KernelPart(config)](const IpAddress& address) { return kernel::VrfOf(part, address); };
   const Machine& self = config.self();
   for (size_t index = 0; index < self.service.size(); ++index) {
     const IpAddress& address = self.service[index].address;
     if (has_heartbeats(address)) continue;
-    std::optional<IpAddress>& router = listeners_[Open({address, config.ports.link})];
+    std::optional<IpAddress>& router = listeners_[Open({address, config.ports.link}, vrf_of(address))];
     if (index < self.routers.size() && address.family() == Family::kIpv4) router = self.routers[index];
   }
 
@@ -44,7 +47,7 @@ RoutedSockets::RoutedSockets(const Config& config, EventLoop& loop, EventLog& lo
   for (const IpAddress& address : mates) {
     const bool is_ipv4 = address.family() == Family::kIpv4;
     if (!senders.contains(address.family()))
-      senders[address.family()] = Open({*IpAddress::Parse(is_ipv4 ? "0.0.0.0" : "::"), 0});
+      senders[address.family()] = Open({*IpAddress::Parse(is_ipv4 ? "0.0.0.0" : "::"), 0}, vrf_of(address));
     const Target target{senders[address.family()], {address, config.ports.link}};
     mate_.push_back(target);
     // A machine on a routed site needs routes only to the peers.
@@ -52,12 +55,13 @@ RoutedSockets::RoutedSockets(const Config& config, EventLoop& loop, EventLog& lo
       if (is_ipv4 && router.family() == Family::kIpv4) mate_.emplace_back(target).router = router;
     }
   }
-  if (!self.routers.empty())
-    raw_ = FileDescriptor(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_RAW));
+  if (self.routers.empty()) return;
+  raw_ = FileDescriptor(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_RAW));
+  SetOption(raw_.get(), SOL_SOCKET, SO_BINDTOIFINDEX, vrf_of(self.service.front().address));
 }
 
-int RoutedSockets::Open(const SocketAddress& local) {
-  absl::StatusOr<FileDescriptor> opened = BindSocket(local, SOCK_DGRAM);
+int RoutedSockets::Open(const SocketAddress& local, int vrf) {
+  absl::StatusOr<FileDescriptor> opened = BindSocket(local, SOCK_DGRAM, 0, /*share_port=*/false, vrf);
   if (opened.ok()) return sockets_.emplace_back(*std::move(opened), loop_, *this).descriptor.get();
   log_.Write(Severity::kWarning, "search_limited",
              fmt::format("The search for a second primary lacks a way: {}.", std::string(opened.status().message())));

@@ -39,7 +39,7 @@ class RoutedSockets {
     Instant until = kNever;
   };
 
-  int Open(const SocketAddress& local);  // Returns -1 if it fails.
+  int Open(const SocketAddress& local, int vrf);  // Returns -1 if it fails.
   void Receive(int socket);
   void SendThroughRouter(const Target& target, ByteView frame) const;
 

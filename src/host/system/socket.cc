@@ -43,7 +43,8 @@ void SetDscp(int socket, uint8_t dscp) {
   if (!SetOption(socket, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2)) SetOption(socket, IPPROTO_IP, IP_TOS, dscp << 2);
 }
 
-absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol, bool share_port) {
+absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol, bool share_port,
+                                          int vrf) {
   const std::string name = local.ToString();
   FileDescriptor bound(socket(local.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
   if (!bound.valid()) return SystemError("open a socket for " + name);
@@ -55,6 +56,8 @@ absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, 
   // A restarted process must not wait for its predecessor's connections to time out.
   if (type == SOCK_STREAM) SetOption(bound.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (share_port) SetOption(bound.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  if (vrf != 0 && !SetOption(bound.get(), SOL_SOCKET, SO_BINDTOIFINDEX, vrf))
+    return SystemError("join the VRF of " + name);
   if (bind(bound.get(), local.raw(), local.size()) != 0) return SystemError("bind to " + name);
   return bound;
 }

@@ -44,7 +44,8 @@ void ClearError(int socket);
 void SetDscp(int socket, uint8_t dscp);
 
 // A non-blocking socket on `local`, an address that the host may not have yet, and may lose and regain.
+// `vrf` is the index of the VRF that it is in, if any.
 absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol = 0,
-                                          bool share_port = false);
+                                          bool share_port = false, int vrf = 0);
 
 }  // namespace hitless::host

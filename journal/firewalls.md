@@ -43,3 +43,8 @@ On Debian's 6.1.0-61 under emulation, with the kernel's own SCTP as the peer and
 | reloads on the standby | 140 of 140 | lives |
 
 With Calico's mask on both hosts, 280 of 280 messages were echoed, the latest after 20 ms.
+
+## After a crash
+
+The death watch now removes the service addresses once it has told the mate. A host that lacks the address answers no ARP and no SCTP for it, so a flush then does no harm.
+A service that holds the tables, as for bird, would also cover the kill of both processes, but needs a unit of its own. That case stays a known issue.

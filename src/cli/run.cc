@@ -86,7 +86,7 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
     if (!ending.ok() || *ending == Ending::kStopped) return ending.status();
 
     lookout.SetServing(std::nullopt);
-    if (absl::Status status = host::ClearSide(*config, log); !status.ok()) return status;
+    if (absl::Status status = host::ClearSide(*config); !status.ok()) return status;
     if (!host::ReadClaimNote(repertoire)) NoteService(repertoire, std::nullopt, log);
   }
 }

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "host/config/parts.h"
+#include "host/kernel/kernel.h"
 #include "host/system/errors.h"
 #include "host/system/process.h"
 
@@ -33,7 +35,7 @@ absl::StatusOr<std::unique_ptr<DeathWatch>> DeathWatch::Start(const Config& conf
 }
 
 DeathWatch::DeathWatch(const Config& config, std::function<void()> close_fence, Shared* shared)
-    : close_fence_(std::move(close_fence)), shared_(shared) {
+    : close_fence_(std::move(close_fence)), kernel_(KernelPart(config)), shared_(shared) {
   for (const pair::Network network : pair::kNetworks) {
     ways_.emplace_back(SocketAddress(config.self().On(network), 0),
                        SocketAddress(config.mate().On(network), config.ports.link));
@@ -69,7 +71,10 @@ void DeathWatch::Wait(int priority) {
   setsid();
   prctl(PR_SET_NAME, "hitless-watch");
   SetRealtimePriority(pthread_self(), priority);
-  if (pthread_mutex_lock(&shared_->life) == EOWNERDEAD) Announce();
+  if (pthread_mutex_lock(&shared_->life) == EOWNERDEAD) {
+    Announce();
+    kernel::Kernel::RemoveAddresses(kernel_).IgnoreError();  // The next start tries again.
+  }
   _exit(0);
 }
 

@@ -3,11 +3,13 @@
 #include <functional>
 
 #include "host/config/config.h"
+#include "host/kernel/config.h"
 #include "host/system/socket.h"
 
 namespace hitless::host {
 
-// A small process that outlives this one, to close its fence and tell the mate at once that it has died.
+// A small process that outlives this one, to close its fence and tell the mate at once that it has died. It then
+// removes the service addresses, for which the host would answer once a firewall's flush had removed our rules.
 //
 // It waits for a robust mutex that the loop's thread holds. The kernel releases that first of all when a process
 // dies, and closes its sockets last, after freeing gigabytes. Without the watch the mate waits for a silence.
@@ -29,6 +31,7 @@ class DeathWatch {
   void Announce();
 
   const std::function<void()> close_fence_;
+  const kernel::Config kernel_;
   Shared* const shared_;
   std::vector<std::pair<SocketAddress, SocketAddress>> ways_;  // from and to, by Network
   pid_t watcher_ = -1;

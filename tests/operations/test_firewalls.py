@@ -14,6 +14,7 @@ from networks import (
     expect_to_survive,
     start_site,
 )
+from rig import eventually
 
 FOLDERS_IN = UNSHARED_DISK
 
@@ -35,6 +36,15 @@ def test_peer_that_accepts_only_the_address_that_it_dialled(make_site, stack, fa
 @EVERY_FAULT
 def test_peer_whose_firewall_passes_only_replies(make_site, stack, fault):
     expect_to_survive(start_site(make_site, ONLY_REPLIES), fault, stack)
+
+
+def test_a_gateway_that_is_killed_leaves_no_address_for_the_host_to_answer_for(make_site):
+    """A flush would remove its rules, and no process would put them back."""
+    site = start_site(make_site)
+    site.start()
+    assert site.b.host.shell("ip -o address show to 192.0.2.0/24")
+    site.b.kill()
+    eventually(lambda: not site.b.host.shell("ip -o address show to 192.0.2.0/24"), seconds=2)
 
 
 @EVERY_STACK

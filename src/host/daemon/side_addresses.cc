@@ -41,9 +41,9 @@ void SideAddresses::SetTenure(Instant until, Instant now) {
   }
 }
 
-absl::Status ClearSide(const Config& config, EventLog& log) {
-  absl::Status status = kernel::Kernel::Clear(KernelPart(config), log);
-  for (const kernel::Config& part : PartsFor(config)) status.Update(kernel::Kernel::Clear(part, log));
+absl::Status ClearSide(const Config& config) {
+  absl::Status status = kernel::Kernel::Clear(KernelPart(config));
+  for (const kernel::Config& part : PartsFor(config)) status.Update(kernel::Kernel::Clear(part));
   return status;
 }
 

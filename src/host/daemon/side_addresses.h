@@ -21,6 +21,6 @@ class SideAddresses {
 
 // Removes every address, fence and rule that a gateway for this side has left on the machine. They would hinder one for
 // the other side.
-absl::Status ClearSide(const Config& config, EventLog& log);
+absl::Status ClearSide(const Config& config);
 
 }  // namespace hitless::host

@@ -1,5 +1,7 @@
 #include "host/kernel/kernel.h"
 
+#include <net/if.h>
+
 #include <algorithm>
 
 #include "host/kernel/announcer.h"
@@ -224,14 +226,23 @@ class Managed : public Kernel {
 
 }  // namespace
 
-absl::Status Kernel::Clear(const Config& config, EventLog& log) {
-  const Fence unattached(config);
+absl::Status Kernel::RemoveAddresses(const Config& config) {
+  absl::Status status;
   for (const Layout& layout : LayOut(config)) {
-    const auto attachment = Attachment::Open(config, layout, unattached, log);
-    const absl::Status status = attachment.ok() ? (*attachment)->RemoveAddresses() : attachment.status();
-    if (!status.ok()) return status;
-    Fence::DetachStale(config, (*attachment)->interface_index());
+    absl::StatusOr<Interface> interface = Interface::Open(layout.interface);
+    status.Update(interface.status());
+    if (!interface.ok()) continue;
+    for (const std::vector<IpNetwork>& networks : layout.service) {
+      for (const IpNetwork& network : networks) status.Update(interface->RemoveAddress(network.address));
+    }
   }
+  return status;
+}
+
+absl::Status Kernel::Clear(const Config& config) {
+  if (absl::Status status = RemoveAddresses(config); !status.ok()) return status;
+  for (const Layout& layout : LayOut(config))
+    Fence::DetachStale(config, static_cast<int>(if_nametoindex(layout.interface.c_str())));
   return KeptTables::Remove(TableName(config));
 }
 

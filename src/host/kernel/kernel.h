@@ -21,7 +21,8 @@ class Kernel {
   static absl::StatusOr<std::unique_ptr<Kernel>> Start(const Config& config, EventLog& log,
                                                        std::function<void()> on_segment_answered);
   // Removes all that a node with this configuration has left: addresses, fence and rules. None may be running.
-  static absl::Status Clear(const Config& config, EventLog& log);
+  static absl::Status Clear(const Config& config);
+  static absl::Status RemoveAddresses(const Config& config);  // only those
   // Closes the fence and gives up the addresses. The fence and the rules stay.
   virtual ~Kernel() = default;
 

@@ -25,20 +25,22 @@ void Egress::Send(Samples samples) {
   if (sctp::DiscountWait(samples.packet, context_.watch.now() - samples.made_at)) Transmit(samples.datagram);
 }
 
-// A packet leaves by the machine that has its source address. If the mate cannot take it after all, an address of ours
-// will do, but only if there is just one: the association may not have named another, and its peer would abort.
+// A packet leaves by the machine that has its source address. If the mate cannot take it after all, it leaves from
+// here. Where addresses do not move, it then needs an address of ours. That will do only if there is just one: the
+// association may not have named another, and its peer would abort.
 void Egress::Transmit(sctp::Datagram datagram) {
   if (IsOwn(datagram.route.local)) return context_.environment.SendPacket(datagram);
   const Side side = context_.config.pair.side;
   const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, side, datagram.route.remote.family());
-  const bool held_here = context_.steering.Holds(Other(side));
+  const bool may_send_as_mate = context_.config.pair.adoption || context_.steering.Holds(Other(side));
   // A mate that seems cut off may only be waiting for us to confirm the one address that it can reach.
-  const bool hopeless = (own || held_here) && IsMateCutOff() && !sctp::IsLoneHeartbeat(datagram);
-  const bool by_mate = MateServes() && !hopeless && mate_->HasRoomForPackets();
+  const bool hopeless = (own || may_send_as_mate) && IsMateCutOff() && !sctp::IsLoneHeartbeat(datagram);
+  const bool spares_link = SparesLink() && !sctp::IsLoneHeartbeat(datagram);
+  const bool by_mate = MateServes() && !hopeless && !spares_link && mate_->HasRoomForPackets();
   if (by_mate && context_.link.Offer(mate_->session()->connection, link::Emit{epoch_, datagram})) {
     ++context_.counters.packets_sent_through_mate;
     mate_->link_gauge().OnPacketSent(datagram.packet.size());
-  } else if (held_here) {
+  } else if (may_send_as_mate) {
     context_.environment.SendPacket(datagram);
   } else if (own) {
     datagram.route.local = *own;
@@ -48,7 +50,7 @@ void Egress::Transmit(sctp::Datagram datagram) {
 
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
   const bool is_adopted = context_.steering.Holds(Other(context_.config.pair.side)) && !MateServes();
-  if (IsOwn(packets->local) || is_adopted) return context_.environment.SendPackets(packets);
+  if (IsOwn(packets->local) || is_adopted || SparesLink()) return context_.environment.SendPackets(packets);
   if (OfferToMate(packets)) return;
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
 }
@@ -61,6 +63,15 @@ bool Egress::OfferToMate(const sctp::SharedPackets& packets) {
   context_.counters.packets_sent_through_mate += packets->datagrams.size();
   mate_->link_gauge().OnPacketSent(packets->size);
   return true;
+}
+
+// The log needs all of a link that has lately been the limit, and with adoption the packets can do without it.
+bool Egress::SparesLink() const {
+  constexpr Duration kLately = 10s;
+  if (!context_.config.pair.adoption || !mate_ || !context_.verdict.ReachesAllPeers(context_.config.pair.side))
+    return false;
+  const flow::LinkGauge& link = mate_->link_gauge();
+  return link.pressed_for() > 0s || context_.watch.AwakeSince(link.lasted_until()) < kLately;
 }
 
 bool Egress::MateServes() const {

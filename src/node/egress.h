@@ -33,6 +33,7 @@ class Egress {
   };
 
   void Send(Samples samples);
+  bool SparesLink() const;
   bool OfferToMate(const sctp::SharedPackets& packets);
 
   Context& context_;

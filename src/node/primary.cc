@@ -34,6 +34,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = (reason == kTakeover || reason == kGaveWay) && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .steer_from_adopted_after = reason == kGaveWay ? kBeforeSteeringIfGivenWay : 0s,
+          .addresses_move = config.adoption || config.shadowing,
           .expects_leftovers = reason == kColdStart,
           .is_first = reason == kFirstStart,
           .has_predecessor = !inherits_nothing,

@@ -172,6 +172,14 @@ TEST_F(ConfigTest, ListenerThatChoosesItsAddressesNeedsOneOfEachMachine) {
   EXPECT_TRUE(ProblemWith(listener + "['192.0.2.9']").ends_with("has 192.0.2.9, which is no node's `service`"));
 }
 
+TEST_F(ConfigTest, ListenerMayHaveOneFloatingAddressWhereItIsAdopted) {
+  const auto config = LoadPairWith(
+      "[steering]\nadoption = true\nhook = ['/bin/true']\n"
+      "[[listener]]\nport = 1\napplication = 'echo'\nlocal_addresses = ['192.0.2.2']");
+  ASSERT_TRUE(config.ok()) << config.status();
+  EXPECT_EQ(config->node.sctp.listeners[0].local_addresses.size(), 1);
+}
+
 TEST_F(ConfigTest, ListenersTakeTheirGroupsTimers) {
   const Config config = LoadPairWith(R"(
 [[listener]]

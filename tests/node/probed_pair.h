@@ -22,13 +22,15 @@ class ProbedPair {
     size_t size = 0;
   };
 
-  explicit ProbedPair(int peers = 1, bool adoption = false, std::optional<Side> never_answered = std::nullopt) {
+  explicit ProbedPair(int peers = 1, bool adoption = false, std::optional<Side> never_answered = std::nullopt,
+                      const std::function<void(sctp::Config&)>& configure = nullptr) {
     is_answered = [=](const Probe& probe) { return probe.from != never_answered; };
     pair.tick = kTick;
     pair.adoption = adoption;
     pair.on_packet = [this](Side from, const sim::Packet& packet) { OnPacket(from, packet); };
-    pair.configure_sctp = [](sctp::Config& config) {  // There is no NAT.
+    pair.configure_sctp = [configure](sctp::Config& config) {  // There is no NAT.
       for (const auto& ours : config.addresses) config.public_addresses.emplace_back(ours.front(), ours.front());
+      if (configure) configure(config);
     };
     pair.Form();
     for (int number = 0; number < peers; ++number) AddPeerThatProbesBoth();

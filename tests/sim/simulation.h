@@ -17,6 +17,7 @@ struct Options {
   bool trace = false;
   bool shards = false;
   bool mid_upgrade = false;
+  bool floating = false;
   const KnownStall* stall = nullptr;  // If set, it takes the place of a class.
   KnownStall::Variant variant = KnownStall::Variant::kBug;
 };

@@ -90,8 +90,10 @@ void ReadAllowed(Section& section, const std::vector<sctp::NamedPeer>& peers, st
   }
 }
 
-// Each machine must be left with an address of every family that the other has, or it could not take over.
-void ReadLocalAddresses(Section& section, const sctp::Config& sctp, std::vector<IpAddress>& chosen) {
+// Each machine must be left with an address of every family that the other has, or it could not take over. But one
+// machine's addresses alone will do where the other adopts them: they float.
+void ReadLocalAddresses(Section& section, const node::Config& node, std::vector<IpAddress>& chosen) {
+  const sctp::Config& sctp = node.sctp;
   if (!section.Read("local_addresses", chosen)) return;
   std::array<std::set<Family>, 2> families;
   for (const IpAddress& address : chosen) {
@@ -100,8 +102,11 @@ void ReadLocalAddresses(Section& section, const sctp::Config& sctp, std::vector<
       return section.Reject("local_addresses", fmt::format("has {}, which is no node's `service`", address.ToString()));
     families[Index(*side)].insert(address.family());
   }
-  if (chosen.empty() || (!sctp.addresses[1].empty() && families[0] != families[1])) {
-    section.Reject("local_addresses", "must have an address of each node, and the same families for both");
+  const bool floats = node.pair.adoption && (families[0].empty() || families[1].empty());
+  if (chosen.empty() || (!sctp.addresses[1].empty() && families[0] != families[1] && !floats)) {
+    section.Reject("local_addresses",
+                   "must be one node's with steering.adoption, or have an address of each node, and the same families "
+                   "for both");
   }
 }
 
@@ -154,7 +159,7 @@ PoolListeners ReadListeners(Section& file, const Groups& groups, Config& config)
     is_pools ? ReadPoolOfListener(section, pools, listener.application)
              : ReadApplication(section, config, listener.application);
     ReadAllowed(section, config.node.sctp.peers, listener.allow);
-    ReadLocalAddresses(section, config.node.sctp, listener.local_addresses);
+    ReadLocalAddresses(section, config.node, listener.local_addresses);
     bool is_reachable = false;
     for (const IpAddress& local : sctp::Arrange(config.node.sctp, listener.local_addresses, {})) {
       is_reachable |= !open_to_all.contains({listener.port, listener.transport, local});
@@ -176,7 +181,7 @@ void ReadDials(Section& file, const Groups& groups, Config& config) {
     sctp::Dial& dial = config.node.sctp.dials.emplace_back();
     ReadService(section, groups, dial);
     ReadApplication(section, config, dial.application);
-    ReadLocalAddresses(section, config.node.sctp, dial.local_addresses);
+    ReadLocalAddresses(section, config.node, dial.local_addresses);
     const sctp::LocalAddresses ours = sctp::Arrange(config.node.sctp, dial.local_addresses, {});
     dial.local_port = dial.port;
     section.ReadPort("local_port", dial.local_port);
@@ -209,7 +214,7 @@ void ReadPermits(Section& file, const Groups& groups, Config& config) {
     section.ReadPort("last_port", permit.last_port);
     section.ReadPort("udp_port", permit.udp_port);
     ReadAllowed(section, config.node.sctp.peers, permit.allow);
-    ReadLocalAddresses(section, config.node.sctp, permit.local_addresses);
+    ReadLocalAddresses(section, config.node, permit.local_addresses);
     if (permit.last_port < permit.first_port) section.Reject("last_port", "must be no lower than `first_port`");
   });
 }

@@ -79,8 +79,9 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   if (!machine.FenceIsOpen()) return run_.Count("fence: stopped a packet");
   const sctp::Route& route = datagram.route;
   if (sctp::SideOf(machine.config.sctp, route.remote)) return ToMate(machine, datagram);
-  // The sockets can send from any service address, but only a probe is meant to.
-  if (!machine.holds_addresses[Index(SideOf(route.local))] && !sctp::IsLoneHeartbeat(datagram))
+  // The sockets can send from any service address, but without adoption only a probe is meant to.
+  if (!machine.holds_addresses[Index(SideOf(route.local))] && !machine.config.pair.adoption &&
+      !sctp::IsLoneHeartbeat(datagram))
     return run_.Count("kernel: source address not held");
   const auto has_address = [&](const Remote* peer) {
     const auto& addresses = peer->profile().addresses;

@@ -31,17 +31,19 @@ constexpr std::string_view kSteer =
     "turn on steering.adoption or steering.shadowing, enable ASCONF on the peer, or declare its group's "
     "peer_failover_ms";
 
-// That machine has had a path to the peer on each, and has none now.
+// That machine has had a path to the peer on each, and has none now, though it has one on another.
 int CountLostNetworks(const sctp::AssociationStatus& association, Side side) {
   using enum sctp::PathState;
   std::set<IpAddress> dead;
   for (const sctp::PathStatus& path : association.paths) {
     if (path.side == side && (path.state == kPotentiallyFailed || path.state == kInactive)) dead.insert(path.local);
   }
+  bool has_another = false;
   for (const sctp::PathStatus& path : association.paths) {
     if (path.state == kActive) dead.erase(path.local);
+    has_another |= path.state == kActive && path.side == side;
   }
-  return static_cast<int>(dead.size());
+  return has_another ? static_cast<int>(dead.size()) : 0;
 }
 
 std::string_view RemedyFor(const sctp::AssociationStatus& association, const pair::Config& pair) {

@@ -18,6 +18,7 @@ constexpr Duration kLeastPause = 44ms;     // between the rounds of one peer, bu
 constexpr size_t kAssociationsPerStep = 64;
 constexpr size_t kAssociationsPerStepAtFirst = 1024;
 constexpr size_t kRoundsPerStep = 32;
+constexpr size_t kRoundsPerStepToProve = 128;           // of a machine that the verdict waits for
 constexpr size_t kPeersPerTrial = 16 * kRoundsPerStep;  // So many all have their turn within one: see pair::HoldDown.
 constexpr Duration kMissedPeersGoFirstFor = 1s;
 constexpr size_t kMostWays = 16;  // of a peer, with those that are only remembered
@@ -36,6 +37,10 @@ constexpr Duration kPauseIfNobodyAnswers = 10s;
 // Small rounds beyond those of an idle pair are at most this share of its packets. It saves up for two, so that it
 // still has one to send when a cut has stopped the traffic.
 constexpr uint64_t kPacketsPerProbe = 4;
+
+bool HasAddressOf(Side side, const sctp::Config& config, const sctp::Tcb& tcb) {
+  return std::ranges::any_of(tcb.local_addresses, [&](const IpAddress& ours) { return SideOf(config, ours) == side; });
+}
 
 int CountTestedPaths(const sctp::Tcb& tcb) {
   int tested = 0;
@@ -83,13 +88,17 @@ void PeerProbes::Step(const sctp::Store& store, State state) {
     Probe(store, *peer);
   AskAnybody(store);
 
-  if (untold_.empty() || watch.AwakeSince(told_at_) < kBetweenReports) return;
+  const Duration between_reports = untold_.size() > pair::Samples::kMost ? kBetweenReports / 4 : kBetweenReports;
+  if (untold_.empty() || watch.AwakeSince(told_at_) < between_reports) return;
   told_at_ = watch.awake();
-  for (size_t added = 0; added < pair::Samples::kMost && !untold_.empty(); ++added, ++told_.count) {
-    if (told_.latest.size() == pair::Samples::kMost) told_.latest.erase(told_.latest.begin());
-    told_.latest.push_back(untold_.front());
-    untold_.pop_front();
-  }
+  // A standby's heartbeat has no verdict, and so has room for more.
+  const size_t most = context_.membership.primary() ? pair::Samples::kMost : 2 * pair::Samples::kMost;
+  const size_t added = std::min(most, untold_.size());
+  told_.count += added;
+  told_.latest.insert(told_.latest.end(), untold_.begin(), untold_.begin() + added);
+  untold_.erase(untold_.begin(), untold_.begin() + added);
+  told_.latest.erase(told_.latest.begin(),
+                     told_.latest.end() - std::min(told_.latest.size(), std::max(added, pair::Samples::kMost)));
 }
 
 void PeerProbes::FillIn(pair::NodeStatus& status) const {
@@ -147,7 +156,11 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   }
   const std::array heard = sctp::SidesThatHaveWorked(context_.config.sctp, tcb);
   const bool is_first = heard[Index(self())] ? peer.heard_in_pass[Index(self())] != pass_ : peer.seen_in_pass != pass_;
-  const bool will_do = heard[Index(self())] || peer.heard_in_pass[Index(self())] + 1 < pass_;
+  const auto lacks = [&](Side side) { return !HasAddressOf(side, context_.config.sctp, tcb); };
+  const auto has_better = [&](Side side) {
+    return !heard[Index(side)] && peer.heard_in_pass[Index(side)] + 1 >= pass_;
+  };
+  const bool will_do = !has_better(self()) && !(lacks(Other(self())) && has_better(Other(self())));
   if (will_do && (is_first || coin)) peer.association = tcb.id;
   peer.name = sctp::NameOfPeer(tcb);
   peer.seen_in_pass = pass_;
@@ -160,6 +173,8 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   }
   if (peer.unheard != was_unheard || peer.wall != Wall::kUnknown) peer.from_mates_address = {};
   if (heard[0] && heard[1]) peer.wall = Wall::kUnknown;
+  // An association with a single floating address needs no test to show that.
+  if (peer.unheard && lacks(*peer.unheard)) table_.NoteWall(peer);
   const PeerTable::Row& row = peer.any.rows[0];
   if (peer.Shuns(self()) && row.failures(Side::kA) + row.failures(Side::kB) > 0 && can_send()) Reassure(peer, tcb);
 }
@@ -227,7 +242,9 @@ void PeerProbes::WalkOn(const sctp::Store& store) {
   // Where there are too many peers to probe each once a second, those that have left make room.
   const Duration remembered = table_.slowdown() > 1 ? 0s : pair::kEvidenceLasts;
   const sctp::ShutWindows::Peers shut = told_.shut_windows | context_.mate.node_status().samples.shut_windows;
-  for (size_t walked = 0, rounds = 0; walked < most && rounds < kRoundsPerStep; ++walked) {
+  const bool is_awaited = context_.verdict.of(self())[pair::Check::kSomePeers].is_flaw();
+  const size_t most_rounds = is_awaited ? kRoundsPerStepToProve : kRoundsPerStep;
+  for (size_t walked = 0, rounds = 0; walked < most && rounds < most_rounds; ++walked) {
     if (next == table_.peers.end()) next = table_.peers.begin();
     auto& [key, peer] = *next;
     last_walked_ = key;
@@ -252,7 +269,7 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
   const auto period_of = [&](AwakeTime time) { return (time.time_since_epoch() + key * 1us) / period; };
   if (since < kLeastPause) return false;
   if (MustWaitForMissedPeers(peer)) return false;
-  if (period_of(context_.watch.awake()) != period_of(peer.probed_at)) return true;
+  if (period_of(context_.watch.awake()) != period_of(peer.probed_at) || table_.OwesRound(peer)) return true;
   if (peer.pause && since + kBetweenSteps / 2 >= *peer.pause) return true;
   if (context_.steering.loan().draws() && peer.Shuns(self()) &&
       std::min(table_.CameInAt(peer), peer.answered_at) < table_.came_in_since)
@@ -344,6 +361,7 @@ void PeerProbes::AskAnybody(const sctp::Store& store) {
     for (const Way& way : peer->ways) {
       has_asked |= Send(store, tcb, *peer, way, /*full_size=*/false);
       if (peer->MayHoldAnswersTo(self(), peer->any)) Send(store, nullptr, *peer, way, /*full_size=*/false);
+      if (calls_witnesses && !HasAddressOf(self(), context_.config.sctp, *tcb)) AskFromOwnAddress(*peer, way);
     }
     is_sure |= !sctp::HasCarriedNothing(*tcb);
   }
@@ -354,6 +372,15 @@ void PeerProbes::AskAnybody(const sctp::Store& store) {
     for (const Way& way : peer.ways) has_asked |= Send(store, nullptr, peer, way, /*full_size=*/false);
   }
   if (!has_asked) unanswered_.reset();
+}
+
+// The answers to a floating address come through the mate, which is no witness against itself.
+void PeerProbes::AskFromOwnAddress(const Peer& peer, const Way& way) {
+  const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, self(), way.remote.family());
+  if (own == nullptr || way.routes.empty() || !can_send()) return;
+  sctp::Route route = way.routes.front();
+  route.local = *own;
+  prober_.Ask(peer, route, context_.watch.now(), /*full_size=*/false);
 }
 
 void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
@@ -370,7 +397,8 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
   if (tcb != nullptr) {
     FollowRoutes(peer, *tcb);
     peer.tested_paths = CountTestedPaths(*tcb);
-    const bool is_required = !peer.ways.empty() && !sctp::RoutesToProbe(config, Other(self()), *tcb).empty();
+    const bool is_required =
+        !peer.ways.empty() && (peer.Shuns(Other(self())) || !sctp::RoutesToProbe(config, Other(self()), *tcb).empty());
     for (const Side side : kSides) {  // One that is coming back must show that it reaches each peer, however new.
       if (!peer.is_required && context_.verdict.ReachesAllPeers(side)) peer.any.rows[0].GiveTime(side, watch.awake());
     }

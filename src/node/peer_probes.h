@@ -56,6 +56,7 @@ class PeerProbes {
   bool SeeksWall(const Peer& peer) const;
   Peer* NextInTurn(const sctp::Store& store, uint32_t& last);
   void AskAnybody(const sctp::Store& store);
+  void AskFromOwnAddress(const Peer& peer, const Way& way);
   void Probe(const sctp::Store& store, Peer& peer);
   bool Send(const sctp::Store& store, const sctp::Tcb* tcb, const Peer& peer, const Way& way, bool full_size);
   void Settle(Peer& peer, Way& way);

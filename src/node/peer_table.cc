@@ -70,13 +70,8 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   const auto found = peers.find(sample.peer);
   if (found == peers.end()) return;
   Peer& peer = found->second;
-  if (sample.is_walled && peer.unheard && std::exchange(peer.wall, Wall::kPresent) != Wall::kPresent) {
-    const Row former = std::exchange(peer.any.rows, {})[0];
-    for (const Side each : kSides) peer.any.rows[0].GiveTime(each, former.proven_at(each));
-    peer.ways.clear();
-    peer.probed_at = kLongAgoAwake;
-    return;  // The sample that tells of a wall is no round's outcome.
-  }
+  // The sample that tells of a wall is no round's outcome.
+  if (sample.is_walled && peer.unheard && peer.wall != Wall::kPresent) return NoteWall(peer);
   const auto way = std::ranges::find(peer.ways, sample.way, [](const Way& each) { return KeyOf(each); });
   if (sample.way != 0 && way == peer.ways.end()) return;
   auto& rows = sample.way == 0 ? peer.any.rows : way->rows;
@@ -92,6 +87,7 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
     twin.Clear(side);
   const bool was_away = std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsOfOutage;
   if (was_away && now >= peer.blamed_at + kLongestReliance) row.returned_at = now;
+  if (outcome == Outcome::kAnswered && row.Blames(side, now) && !row.IsSilentToBoth()) mended_at_[Index(side)] = now;
   row.Note(side, outcome, now);
   // A peer that has forgotten the association ignores both addresses, whether or not it has a wall.
   if (peer.wall == Wall::kAbsent && peer.any.rows[0].IsSilentToBoth()) peer.wall = Wall::kUnknown;
@@ -108,6 +104,14 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
     const Duration earned = 3 * kPauseIfReliedOn / 2;  // Mostly two rows of a peer earn that.
     peer.relied_on_until = std::min(std::max(peer.relied_on_until, now + 2s) + earned, now + kLongestReliance);
   }
+}
+
+void PeerTable::NoteWall(Peer& peer) {
+  if (std::exchange(peer.wall, Wall::kPresent) == Wall::kPresent) return;
+  const Row former = std::exchange(peer.any.rows, {})[0];
+  for (const Side each : kSides) peer.any.rows[0].GiveTime(each, former.proven_at(each));
+  peer.ways.clear();
+  peer.probed_at = kLongAgoAwake;
 }
 
 void PeerTable::OnPaired() {
@@ -127,6 +131,9 @@ void PeerTable::Inherit(const pair::Findings& of_mate) {
   anybody.Clear(self_);  // It gives the role back only on new evidence.
   const auto has_failed = [&](pair::Check check) { return of_mate[check].result() == pair::Result::kFailed; };
   if (has_failed(pair::Check::kPeers)) anybody.BlameAfter(0, Other(self_), watch_.awake());
+  if (has_failed(pair::Check::kSomePeers)) {
+    for (Survey* survey : {&found_, &survey_}) survey->machines[Index(Other(self_))].is_in_doubt = true;
+  }
   if (has_failed(pair::Check::kLoss) && loss.LosesMuch(Other(self_))) loss.Inherit(Other(self_));
 }
 
@@ -165,7 +172,7 @@ void PeerTable::Judge(Peer& peer) {
   Judge(peer, peer.any.rows[0], peer.is_required);
   Judge(peer, peer.any.rows[1], /*is_required=*/false);
   for (Way& way : peer.ways) {
-    for (const Row& row : way.rows) Judge(peer, row, /*is_required=*/false);
+    for (Row& row : way.rows) Judge(peer, row, /*is_required=*/false);
     FollowBlame(peer, way);
     JudgeNetwork(peer, way);
   }
@@ -189,12 +196,16 @@ void PeerTable::Judge(Peer& peer) {
   if (may_borrow || peer.any.rows[0].failures(self_) < kRoundsOfInquiry) peer.pause = kPauseInDispute;
 }
 
-void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
+void PeerTable::Judge(Peer& peer, Row& row, bool is_required) {
   const AwakeTime now = watch_.awake();
   const auto hurry = [&](Duration pause) { peer.pause = std::min(pause, peer.pause.value_or(pause)); };
   const bool is_settled = row.Blames(Side::kA, now) || row.Blames(Side::kB, now);
+  const bool has_left = peer.any.rows[0].IsSilentToBoth() && peer.any.rows[1].IsSilentToBoth();
   for (const Side side : kSides) {
     Survey::OfMachine& machine = survey_.machines[Index(side)];
+    // Other peers have shown, since this one left, that the fault is over.
+    if (row.IsSilentToBoth() && row.Doubts(side, now) && peer.answered_at < mended_at_[Index(side)])
+      row.Acquit(side, now);
     const std::optional<Outcome> latest = row.latest(side);
     const bool is_blamed = row.Blames(side, now);
     // A machine that is coming back is not sound until every doubt is settled, or its verdict would go back and forth.
@@ -214,8 +225,10 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     const AwakeTime proven_at = std::min(row.proven_at(side), failed_before ? stateless.proven_at(side) : kNeverAwake);
     machine.is_in_doubt |= is_doubted && (had_flaw || now >= proven_at + kDoubtCountsAfter * slowdown());
     // One that was cut off may have lost only those peers that were there just then, and any other answer ends that.
-    machine.is_in_doubt |= had_flaw && peer.answered_side_at[Index(side)] < cut_off_at_[Index(side)] &&
-                           now < peer.answered_side_at[Index(Other(side))] + pair::kPeerIsDeadAfter * slowdown();
+    const bool is_owed = had_flaw && !has_left && peer.answered_side_at[Index(side)] < cut_off_at_[Index(side)] &&
+                         now < peer.answered_side_at[Index(Other(side))] + pair::kPeerIsDeadAfter * slowdown();
+    machine.is_in_doubt |= is_owed;
+    if (is_owed && peer.any.rows[0].IsSilentToBoth()) hurry(kPauseInDispute);  // Stateless rounds will settle that.
     if (is_required) machine.proven_at = std::min(machine.proven_at, row.proven_at(side));
     const bool votes = takes_only_small || (is_required && latest != Outcome::kSilent);
     if (votes && found_.machines[Index(side)].misses_peers) machine.takes_only_small[peer.voter] |= takes_only_small;

@@ -126,6 +126,7 @@ class PeerTable {
   PeerTable(Side self, const pair::Watch& watch) : loss(watch), self_(self), watch_(watch) {}
 
   void Note(Side side, const pair::Sample& sample);
+  void NoteWall(Peer& peer);
   void OnPacket() { received_at = watch_.awake(); }  // a checked one, straight from a peer
   void Step(bool knows_all_peers);
   // Nothing that was proven before counts. What was shown against a machine stands, or a port that is still broken
@@ -142,6 +143,10 @@ class PeerTable {
     return found_.machines[Index(side)].silent.contains(remote);
   }
   bool MayBeWalledOff(Side side) const { return found_.machines[Index(side)].may_be_walled_off == true; }
+  // Since this machine was last cut off from all the peers, which is over.
+  bool OwesRound(const Peer& peer) const {
+    return peer.probed_at <= cut_off_at_[Index(self_)] && !anybody.Blames(self_, watch_.awake());
+  }
   bool HasLostNetwork() const;
   // Whether this machine alone misses all the peers of one network, and they are several.
   bool MissesNetwork() const;
@@ -162,7 +167,7 @@ class PeerTable {
  private:
   bool WasAnsweredLately() const { return watch_.AwakeSince(std::ranges::max(answered_at)) < pair::kPeerIsDeadAfter; }
   void Judge(Peer& peer);
-  void Judge(Peer& peer, const Row& row, bool is_required);
+  void Judge(Peer& peer, Row& row, bool is_required);
   void JudgeNetwork(const Peer& peer, const Way& way);
   void FollowBlame(const Peer& peer, Way& way);
 
@@ -171,6 +176,7 @@ class PeerTable {
   Survey survey_, found_;
   std::array<uint32_t, 2> rounds_missed_{};                            // ever, of peers that answered the other machine
   std::array<AwakeTime, 2> cut_off_at_{kLongAgoAwake, kLongAgoAwake};  // by Side: when it was last blamed for all peers
+  std::array<AwakeTime, 2> mended_at_{kLongAgoAwake, kLongAgoAwake};  // when a way that it was blamed for last answered
   AwakeTime paired_at_ = kLongAgoAwake;
 };
 

@@ -324,8 +324,18 @@ void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
     const PeerTable::Peer& peer = context_.peers.Find(association.peer.origin);
     const PeerTable::Row& row = peer.any.rows[0];
     association.is_internal = sctp::IsOurs(context_.config.sctp, association.peer.origin);
-    association.is_peer_away = row.IsSilentToBoth() && !peer.may_hold_answers &&
-                               std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsToFail;
+    // With thousands of peers, an association's own timeouts show that seconds before the probes do.
+    const bool has_failed = std::ranges::all_of(association.paths, [](const sctp::PathStatus& path) {
+      return path.state == sctp::PathState::kPotentiallyFailed || path.state == sctp::PathState::kInactive;
+    });
+    const bool is_silent =
+        row.IsSilentToBoth() && std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsToFail;
+    association.is_peer_away = (has_failed || is_silent) && !peer.may_hold_answers;
+    for (const Side side : kSides) {  // A floating address has been tried with the peer's other associations.
+      const bool floats = std::ranges::count(association.paths, side, &sctp::PathStatus::side) == 0;
+      if (floats && !peer.unheard && context_.verdict.of(side)[Check::kAdoption].result() == pair::Result::kPassed)
+        association.reaches[Index(side)] = association.reaches[Index(Other(side))];
+    }
     // Behind a wall, a machine needs no path of its own: it is probed from, and would adopt, its mate's address.
     if (!peer.unheard || !peer.Shuns(*peer.unheard) || association.may_not_use_private_addresses) continue;
     if (!row.latest(*peer.unheard) || row.failures(*peer.unheard) >= kRoundsToFail) continue;

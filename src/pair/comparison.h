@@ -44,6 +44,10 @@ class Comparison {
     records_[Index(side)].worse_at = now;
   }
   void Clear(Side side) { records_[Index(side)] = {.proven_at = proven_at(side)}; }
+  void Acquit(Side side, AwakeTime now) {
+    Record& record = records_[Index(side)];
+    record = {.latest = record.latest, .failures = record.failures, .proven_at = now};
+  }
   // For a first proof, unless that machine is in doubt.
   void GiveTime(Side side, AwakeTime now) {
     if (!Doubts(side, now)) records_[Index(side)].proven_at = now;

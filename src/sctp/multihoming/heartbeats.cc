@@ -27,7 +27,7 @@ bool Heartbeats::IsInDoubt(const Path& path) const {
 bool Heartbeats::HasMovedUnannounced(const Path& path) const {
   return !paths_.IsOwn(path) && paths_.IsUsable(path) && HasWorked(tcb_, path) &&
          path.heartbeat_sent_at < context_.common.mates_address_moved_at &&
-         tcb_.id < context_.common.first_id_since_move && !AnnouncementWaits();
+         tcb_.id < context_.common.first_id_since_move && (path.errors > 1 || !AnnouncementWaits());
 }
 
 // They would be half of the packets of a takeover. Over UDP the tracking sees no association, so a crowd takes turns.

@@ -192,9 +192,9 @@ void Paths::OnHeartbeatLost(Path& path) {
       would_be_used && absl::c_none_of(destinations_, awaits_sack) && path.heartbeat_sent_at >= silent_at_;
   CountAgainst(path);
   if (speaks_for_destination) CountAgainstDestination(path.destination);
-  if (!speaks_for_peer) return;
-  OnPeerSilent();
-  AskTheOthers(path);
+  if (speaks_for_peer) OnPeerSilent();
+  // Otherwise a peer that has left would seem to have lost only this path, until the next heartbeat on the others.
+  if (speaks_for_peer || (path.errors == 1 && HasWorked(tcb_, path))) AskTheOthers(path);
 }
 
 bool Paths::MayStillWork(const Path& path) const {
@@ -276,6 +276,12 @@ void Paths::OnAnswer(Path& path, bool to_heartbeat) {
   EndSteady();
   if (path.errors > tcb_.group.path_max_retransmissions && !NeedsProof(path)) {
     context_.log.Write(Severity::kInfo, "path_up", fmt::format("{} answers again.", NameOf(path)));
+  }
+  // The peer may be back, and the other paths would take until their next heartbeat to show that.
+  if (path.errors > 1) {
+    for (Path& other : paths_) {
+      if (&other != &path && other.errors > 1) Suspect(other, Path::Suspicion::kWorthAsking);
+    }
   }
   // At first a SACK may be for what the predecessor has sent, and shows nothing of this path.
   if (to_heartbeat || !HasFailedSelfTest(path)) path.errors = 0;

@@ -1,0 +1,38 @@
+# The verdict with 6,000 hosts that come and go
+
+With 6,000 hosts and 64,000 associations, of which one host a second leaves for 10 s, the pair now stays protected, and drains without `--force`.
+It is protected again 1.1 to 1.3 s after the standby's next trial begins, and so within 4.8 s of a repair. The rule behind most changes is that a peer which has left counts against nobody, however that first shows.
+
+The runs had real gateways on four cores of a busy machine, with 500 messages/s, one run for each figure.
+
+| | before | now |
+| --- | --- | --- |
+| at rest | partly protected from the 15th second on, for good | protected in every sample of 40 s |
+| `drain` | refused for 7 exposed associations | done in 1.7 and 3.5 s |
+| from the trial until redundant | 5.8 to 10.2 s | 1.1 to 1.3 s |
+| from then until protected | never | at once |
+
+## Why associations were exposed
+
+| cause | mend |
+| --- | --- |
+| An association's own timeouts show a peer's absence in 1 s, and the probes only after up to 6 s. Meanwhile it had "no path". | One whose paths have all failed counts as away. |
+| One timeout made its only network a "lost network", which adds 2 s to the outlook. | A network is lost only while another works. |
+| An idle association lost a heartbeat on one path, and the other looked sound until its own, up to 30 s later. The same happened at the peer's return. | The first loss on a path prompts a heartbeat on the others, and so does its recovery. With the two above alone, `drain` was still refused for 2 associations. |
+| After the address had moved, a failed path waited for its turn among 64,000 heartbeats, for up to 12 s. | It does not wait. |
+| The count was that of the last walk, which takes 8 to 14 s. | The exposed ones have a walk of their own. |
+
+## Why the proof was slow
+
+A standby whose address is withheld counts as cut off, so afterwards every peer must answer it again.
+
+- That went at 32 rounds in 12 ms. It is now 128 while the verdict waits for that machine, and the standby's heartbeat carries twice the samples. With 96 the proof took 1.4 to 1.8 s, which can miss the 5 s.
+- A peer that had just left held up the proof for 9 s. Both machines now ask it at once, statelessly too, and its silence to both ends the doubt.
+- A missed peer that left before the repair kept the blame for 10 s. That now ends when another missed peer answers. We first only passed over such a peer, and when it returned and answered the primary first, the old blame cost the standby its address again.
+
+A new primary also said "protected" for 50 ms after its mate had given way, since its own table was a round behind. It now inherits the doubt.
+
+**What is left.** The wait for the trial is 3.5 s of the 4.8. A held-down standby could probe from its address without holding it, and ask for a trial when that begins to work.
+An idle primary uses 55% of a core at this size. The walks over the peers and the associations are likely most of that, and have not been profiled.
+
+**Tests.** `ThousandsOfPeers.*`.

@@ -25,7 +25,9 @@ Duration OfMilliseconds(double count) { return std::chrono::duration_cast<Durati
 }  // namespace
 
 void Policy::OnWorkLoad(const WorkLoad& load) {
-  sends_owed_ += static_cast<double>(load.messages - work_.messages) - static_cast<double>(load.sends - work_.sends);
+  const auto messages = static_cast<double>(load.messages - work_.messages);
+  messages_ += messages;
+  sends_owed_ = std::clamp(sends_owed_ + messages - static_cast<double>(load.sends - work_.sends), 0.0, 2 * messages_);
   work_ = load;
 }
 
@@ -37,7 +39,7 @@ void Policy::OnCommitLoad(const CommitLoad& load) {
 void Policy::OnRoleChanged() {
   work_ = {.messages = work_.messages, .sends = work_.sends};
   regulator_ = {};
-  input_wait_ms_ = 0;
+  input_wait_ms_ = sends_owed_ = 0;
   OnCommitLoad({});
 }
 
@@ -89,18 +91,19 @@ double Policy::DisksFill() const {
 
 // One if they have had just their share, which is in proportion to the peers' bytes.
 //
-// They always keep a little, since the commits that finish work are among them. Once they have waited, they get a send
-// for each message, which mostly leaves in the packet of that message's SACK. A link is paid by the byte, so there that
-// gains nothing, and only work that was taken on counts as waiting. The peers' timers come before all of that.
+// They always keep a little, since the commits that finish work are among them. Once their sends are a tenth of a
+// second behind the peers' messages, they get one for each, which mostly leaves in the packet of that message's SACK.
+// Their own wait would not do, since most of it is out of sight in the application. A link is paid by the byte, so
+// there only work that was taken on counts as waiting. The peers' timers come before all of that.
 double Policy::RequestsOverShare() const {
-  constexpr double kLeast = 1.0 / 6, kForCommits = 0.5, kMost = 2;
-  constexpr Duration kLongWait = 100ms, kLongWaitForLink = 300ms, kPeersAreAtRisk = 400ms;
+  constexpr double kLeast = 1.0 / 6, kMost = 2;
+  constexpr Duration kLongWaitForLink = 300ms, kPeersAreAtRisk = 400ms;
   constexpr double kFarBehind = 2;  // Only a mate that is catching up gets so far, and it must then gain on the log.
   double share = kLeast;
   if (commit_.link_fill >= 0.5) {
     if (work_.applications_wait >= kLongWaitForLink && commit_.link_fill < kFarBehind) share = kMost;
-  } else if (host_.requests_wait >= kLongWait && AnswersWait() < kPeersAreAtRisk) {
-    share = sends_owed_ > 0 ? kMost : kForCommits;
+  } else if (sends_owed_ >= messages_ && AnswersWait() < kPeersAreAtRisk) {
+    share = kMost;
   }
   return request_bytes_ / (share * packet_bytes_ + 1);
 }
@@ -115,7 +118,8 @@ void Policy::Sample(Instant now) {
   const double received = rate(host_.packets_received, then.packets_received);
   const double left = rate(host_.packets_sent + then.unsent_packets, then.packets_sent + host_.unsent_packets);
   const double kept = Kept(passed, kSmoothOver);
-  for (double* sum : {&request_bytes_, &packet_bytes_, &sends_owed_}) *sum *= kept;
+  for (double* sum : {&request_bytes_, &packet_bytes_, &messages_}) *sum *= kept;
+  sends_owed_ *= Kept(passed, 10 * kSmoothOver);
   if (received >= kHeavyRate) burst_at_ = now;
   rate_ = std::lerp(std::max(received, rate(host_.packets_sent, then.packets_sent)), rate_, kept);
   sending_rate_ = std::lerp(left, sending_rate_, kept);

@@ -18,7 +18,7 @@ enum class Bottleneck { kProcessor, kLink, kDisks };
 //  1. Applications wait. They have no timers, and share a wait evenly. Whatever a peer waits is added to its round
 //     trip, and its congestion window then holds back the busiest associations alone.
 //  2. Output lingers, so that messages share packets. That too costs everyone the same, and it adds capacity.
-//  3. Once applications have waited for a while, they get a send for each message, and the peers get an allowance.
+//  3. Once applications are 100 ms behind, they get a send for each message, and the peers get an allowance.
 class Policy {
  public:
   // Each holds until the next call.
@@ -88,7 +88,8 @@ class Policy {
   Duration least_wait_{};     // of the peers, since then
   double request_bytes_ = 0;  // These count for less as they get older.
   double packet_bytes_ = 0;
-  double sends_owed_ = 0;    // messages from the peers, less sends
+  double messages_ = 0;      // from the peers
+  double sends_owed_ = 0;    // for those, over ten times as long
   double rate_ = 0;          // packets a second in the busier direction
   double sending_rate_ = 0;  // of those that have left
   double input_wait_ms_ = 0;

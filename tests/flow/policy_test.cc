@@ -114,6 +114,7 @@ TEST_F(Load, OutputLingersWhileInputIsBehindButNotUntilAPeerTimesOut) {
 TEST_F(Load, RequestsYieldToWaitingPacketsButKeepALittle) {
   host_.packets_wait = 30ms;
   Run(1ms);
+  policy_.OnWorkLoad({.messages = 4000, .sends = 4000});
   policy_.OnPacketProcessed(kMiB);
   policy_.OnRequestsRead(kMiB / 8);
   Run(1ms);
@@ -126,21 +127,30 @@ TEST_F(Load, RequestsYieldToWaitingPacketsButKeepALittle) {
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
 }
 
-TEST_F(Load, RequestsThatHaveWaitedGetASendForEachMessageUntilPeersAreAtRisk) {
-  host_.packets_wait = host_.requests_wait = 100ms;
-  Run(1ms);
-  policy_.OnPacketProcessed(kMiB);
-  policy_.OnRequestsRead(kMiB);
-  policy_.OnWorkLoad({.messages = 4000, .sends = 1000});
-  Run(1ms);
-  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+TEST_F(Load, RequestsThatAreFarBehindGetASendForEachMessageUntilPeersAreAtRisk) {
+  WorkLoad work;
+  const auto count_sends = [&](int milliseconds) {
+    const uint64_t before = work.sends;
+    for (; milliseconds > 0; --milliseconds, Run(1ms)) {
+      work.messages += 100;
+      policy_.OnPacketProcessed(100 * 300);
+      for (int count = 0; count < 200 && pace_.requests != Pace::Requests::kOneReadNowAndThen; ++count) {
+        ++work.sends;
+        policy_.OnRequestsRead(300);
+        policy_.OnCommitLoad({});
+      }
+      policy_.OnWorkLoad(work);
+    }
+    return work.sends - before;
+  };
+  count_sends(1000);
+  host_.packets_wait = 30ms;
+  EXPECT_LT(count_sends(100), 100 * 20);
+  count_sends(100);
+  EXPECT_NEAR(count_sends(1000), 1000 * 90, 1000 * 10);
   host_.packets_wait = 500ms;
-  Run(1ms);
-  EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
-  host_.packets_wait = 100ms;
-  policy_.OnWorkLoad({.messages = 4000, .sends = 4100});
-  Run(1ms);
-  EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
+  count_sends(500);
+  EXPECT_LT(count_sends(1000), 1000 * 20);
 }
 
 TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {

@@ -20,6 +20,9 @@ All of it was on lines that another core had just written.
 The key is the tag modulo 240, and a shard is a range of keys. So the reader need not know how many shards there are.
 Sends name an id. `ShardDirectory` has one byte for each id, in 128 KiB, so the loop finds a send's shard without reading its TCB.
 
+In `pair_speed` with 20,000 associations and four shards, the loop's time for packets fell from 272 ns a message to 7. The shards now do the lookup, so the sum is about the same.
+Relayed and replayed packets, and those that have waited for room in the log, are still copied into a batch by the loop.
+
 ## Fair shares
 
 The plan was a `FairQueue` in each shard. We did not build that, for two reasons.
@@ -33,6 +36,7 @@ so ten thousand small peers cost the loop no more than a few large ones. In one 
 The shards' work is charged at a discount of the number of threads, or the share of a quarter would be 57,000 packets a second on any machine. The loop's work and a waster's are charged in full.
 
 The price is that a held-back peer is served by the loop alone, until its queue is empty. That is what it got before.
+No peer was held back in drills with 100 peers at 500,000/s, or with 5 at 400,000/s. But the second overloaded the rig's one real peer, so it proves little.
 
 ## What went wrong
 

@@ -23,8 +23,9 @@ class QueueAges {
       // An association can change its place during a pass, and be missed by it.
       absl::erase_if(queues_, [&](const auto& queue) { return queue.second.seen_in_pass + kPassesKept < pass_; });
     }
-    for (const size_t end = std::min(associations.size(), next_place_ + kPerStep); next_place_ < end; ++next_place_)
-      Note(now, associations.At(next_place_));
+    const size_t end = std::min(associations.size(), next_place_ + kPerStep);
+    for (size_t place = next_place_; place < end; ++place) PrefetchLine(&associations.At(place).outbound.position());
+    for (; next_place_ < end; ++next_place_) Note(now, associations.At(next_place_));
   }
 
   Duration Of(Instant now, const sctp::Tcb& tcb) const {

@@ -67,7 +67,7 @@ TEST_P(Receive, AnExtendedDelayTakesInQuieterPeersAndStillEnds) {
   MaybeHandOver();
   gateway.engine().ExtendSackDelay(15ms);
   for (uint32_t number = 1; number <= 50; ++number) {
-    gateway.Advance(40ms);
+    gateway.Advance(250ms);
     peer.Take();
     peer.Send(peer.Data(number, "routine"));
   }

@@ -5,10 +5,10 @@
 namespace hitless::sctp {
 
 // With thousands of associations, each is cold when its turn comes, and is reached through several pointers. So each
-// stage but the last asks the cache for what the next will read, for an item that is still a few places ahead. The
-// memory is then fetched while the last stage works on earlier items. Nothing that it does depends on the others.
+// hint asks the cache for what the next will read, for an item that is still a few places ahead. The memory is then
+// fetched during the work on earlier items.
 //
-// Calls each stage with every index below `count`, in order, until the last stage returns false.
+// For each index below `count` it calls the hints in their order and then `work`, until that returns false.
 void Pipeline(size_t count, auto&& work, auto&&... hints) {
   constexpr size_t kApart = 2;
   constexpr size_t kLead = kApart * sizeof...(hints);

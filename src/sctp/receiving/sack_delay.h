@@ -19,10 +19,10 @@ class SackDelay {
   }
 
   // Whether the SACK that is due for `bytes` of DATA should wait. The first call starts the clock. A gateway that is
-  // short of time for its packets gives some `extra`, which makes the wait worth while for quieter peers too.
+  // short of time for its packets gives some `extra`, and then even a quiet peer's waits: of many such, a quarter find
+  // company.
   bool Holds(Instant now, size_t bytes, Duration extra) {
-    const Duration delay = kDelay + extra;
-    if (deadline_ == kNever) deadline_ = usual_gap_ < kDelaysInBusyGap * delay ? now + delay : now;
+    if (deadline_ == kNever) deadline_ = extra > 0s || usual_gap_ < kBusyGap ? now + kDelay + extra : now;
     return now < deadline_ && bytes < kMostBytes;
   }
   // The next SACK is to wait, whatever this peer's habits.
@@ -41,7 +41,7 @@ class SackDelay {
  private:
   static constexpr size_t kMostBytes = 1000;  // so that a peer whose window is down to one packet can go on
   static constexpr Duration kDelay = 10ms;
-  static constexpr double kDelaysInBusyGap = 2.5;
+  static constexpr Duration kBusyGap = 25ms;
   static constexpr Duration kLongestGap = 200ms;
 
   Instant last_packet_at_ = kLongAgo;

@@ -28,7 +28,7 @@ struct PeerGroup {
   uint16_t path_max_retransmissions = 5;
   uint16_t association_max_retransmissions = 10;
   uint16_t init_max_retransmissions = 8;
-  uint16_t streams = 256;        // each way, at most; each that the peer agrees to costs two bytes
+  uint16_t streams = 256;        // each way, at most
   uint16_t inbound_streams = 0;  // if an application has asked for another number than `streams`
   uint16_t path_mtu = 1500;
   uint32_t receive_window = 2 * kMiB;

@@ -377,7 +377,10 @@ void Node::Steer() {
   const bool in_limbo =
       primary() && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
   if (!in_limbo) {
-    steering.Step(GatherProgress().linked && !mate_is_leaving && !context_.mate.stutters(), self_test_.probed());
+    const pair::Progress progress = GatherProgress();
+    pair::Steering::Probed probed = self_test_.probed();
+    probed.mate_lacks_state = progress.follower && !progress.follower->has_snapshot;
+    steering.Step(progress.linked && !mate_is_leaving && !context_.mate.stutters(), probed);
   }
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));

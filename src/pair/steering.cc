@@ -82,7 +82,7 @@ void Steering::StepPrimary(bool linked, const Probed& probed) {
   } else if (hold_down_.withholds() || probed.borrows || (probed.mate_listens_elsewhere && !NeedsMate(probed))) {
     lends_ = false;
   } else if (mate.hears_segment || in_doubt) {
-    lends_ = true;
+    lends_ = lends_ || !probed.mate_lacks_state || NeedsMate(probed);
   } else if ((probed.hears_peers && !settling) || was_on_trial) {
     lends_ = false;  // The segment is there, so it is the mate that has lost it.
   }

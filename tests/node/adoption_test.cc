@@ -45,6 +45,21 @@ TEST_F(AdoptingPair, ThatIsIdleSoonMovesTheAddressOfAStandbyThatIsCutOff) {
   EXPECT_FALSE(DoesRoleMoveWithin(3s));
 }
 
+TEST_F(AdoptingPair, ReturningMateGetsItsAddressOnlyOnceItHasTheAssociations) {
+  site_.pair.snapshot_steps_per_turn = 1;
+  AddPeerThatAnswers([](const Probe&) { return true; });
+  for (int count = 0; count < 40; ++count) site_.AddAssociation(Side::kA);
+  for (const Side side : {Side::kB, Side::kA}) {  // B then serves, with slow snapshots.
+    site_.Run(2s);
+    site_.pair.Kill(side);
+    site_.Run(500ms);
+    site_.pair.Start(side);
+  }
+  EXPECT_GT(site_.RunUntil([&] { return HolderOf(Side::kA) == Side::kA; }, 2s), 100ms);
+  EXPECT_EQ(HolderOf(Side::kA), Side::kA);
+  EXPECT_TRUE(site_.pair.node(Side::kA).copies().front()->whole);
+}
+
 TEST_F(AdoptingPair, PrimaryThatIsCutOffGivesWayThoughThePeerTakesOnlyItsAddress) {
   AddPeerThatAnswers([](const Probe& probe) { return probe.address == Side::kA; });
   CutOff(Side::kA, /*takes_one_address=*/true);

@@ -174,6 +174,29 @@ TEST_F(Takeover, SweepIsPacedAndBeginsWithTheBusy) {
   EXPECT_EQ(gateway.sent.size(), 1000u);
 }
 
+TEST_F(Takeover, QuietAssociationsTooAreSweptByTheirLatestTraffic) {
+  for (peer.port = 1; peer.port <= 6000; ++peer.port) Connect();
+  gateway.Send(inbox().ups[1500].id, Text("x"));
+  for (size_t busy = 0; busy < 4096; ++busy) gateway.Send(inbox().ups[1501 + busy].id, Text("x"));
+  TakeOver();
+  gateway.Advance(34ms);
+  EXPECT_TRUE(std::ranges::any_of(gateway.sent, [](const SentPacket& sent) {
+    return wire::Packet::Parse(sent.bytes)->header.destination_port == 1501;
+  }));
+}
+
+TEST_F(Takeover, SackIsNotRepeatedAtOnceToAPeerWhoseDataHasHadOne) {
+  Connect();
+  peer.Send(peer.Data(1, "x"));
+  TakeOver();
+  gateway.Advance(10ms);
+  peer.Send(peer.Data(2, "x"));
+  gateway.Advance(30ms);
+  peer.Take();
+  gateway.Advance(200ms);
+  EXPECT_EQ(peer.Take(), Lines{});
+}
+
 TEST_F(Takeover, SuccessorThatMissedNoPacketsNeedNotAskWhereThePeerStands) {
   Connect();
   Send(2);

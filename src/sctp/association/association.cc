@@ -31,10 +31,13 @@ void Association::Resume(Wakening wakening) {
   if (in_backlog && takes_data() && context_.YieldsToBacklog()) receiver_.PostponeSack();
 }
 
-// A successor that is behind leaves out the first repeat of the SACK, which would delay every other peer.
+// The first repeat of the SACK would delay every other peer. So a successor that is behind leaves it out, and so does
+// one to which this peer has since sent DATA, which has had a SACK of its own.
 void Association::RepeatResumption() {
   const bool is_first_repeat = repeat_at_ != kLongAgo && repeats_left_ > 1;
-  if (takes_data() && !(is_first_repeat && context_.common.lateness.is_behind())) receiver_.RequestSack();
+  const bool is_needless = is_first_repeat && (context_.common.lateness.is_behind() ||
+                                               receiver_.last_data_at() > repeat_at_ - RepeatAfter(repeats_left_));
+  if (takes_data() && !is_needless) receiver_.RequestSack();
   sender_.RepeatProbe();
   steerer_.Repeat();
   repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);

@@ -78,16 +78,15 @@ void TcbTable::Erase(AssociationId id) {
 }
 
 std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
-  std::vector<std::pair<uint64_t, const Tcb*>> all;
+  std::vector<std::pair<uint64_t, AssociationId>> all;
   all.reserve(places_.size());
-  for (const Tcb* tcb : places_) all.emplace_back(tcb->touched_at.value, tcb);
+  for (const Tcb* tcb : places_) all.emplace_back(~tcb->touched_at.value, tcb->id);
   const auto end = all.begin() + static_cast<ptrdiff_t>(std::min(limit, all.size()));
-  std::partial_sort(all.begin(), end, all.end(), [](auto a, auto b) {
-    return a.first != b.first ? a.first > b.first : a.second->id < b.second->id;
-  });
+  std::ranges::nth_element(all, end);
+  std::sort(all.begin(), end);
   std::vector<AssociationId> ids;
   ids.reserve(end - all.begin());
-  for (auto latest = all.begin(); latest != end; ++latest) ids.push_back(latest->second->id);
+  for (auto latest = all.begin(); latest != end; ++latest) ids.push_back(latest->second);
   return ids;
 }
 

@@ -4,6 +4,7 @@ namespace hitless::sctp {
 namespace {
 
 constexpr size_t kBusyAssociations = 4096;
+constexpr size_t kMostListed = 32768;  // To sort them takes 2 ms.
 constexpr size_t kDoubtfulPerStep = 256;
 constexpr size_t kBusyPerStep = 128;
 constexpr size_t kQuietPerStep = 64;
@@ -26,31 +27,48 @@ TakeoverSweep::TakeoverSweep(Context& context, AssociationTable& association_tab
 // Not in the constructor, which the applications wait for.
 void TakeoverSweep::Begin() {
   const TcbTable& table = context_.store.table();
-  busiest_first_ = table.MostRecentlyTouched(kBusyAssociations);
-  std::erase_if(busiest_first_, [&](AssociationId id) { return id >= first_own_; });
+  round_ = Round::kBusy;
+  ListLatest(kBusyAssociations);
   if (!context_.startup.missed_no_packets) return;
-  doubtful_ = std::min(table.CountTouchedAfter(context_.startup.doubtful_after), busiest_first_.size());
+  doubtful_ = std::min(table.CountTouchedAfter(context_.startup.doubtful_after), latest_first_.size());
+}
+
+void TakeoverSweep::ListLatest(size_t count) {
+  latest_first_ = context_.store.table().MostRecentlyTouched(count);
+  std::erase_if(latest_first_, [&](AssociationId id) { return id >= first_own_; });
+  listed_visited_ = 0;
 }
 
 Instant TakeoverSweep::Step() {
   if (next_step_ > context_.now) return next_step_;
   next_step_ = context_.now + kStep;
-  if (!std::exchange(begun_, true)) Begin();
-  VisitDoubtful();
+  if (round_ == Round::kNone) Begin();
+  if (round_ == Round::kBusy) VisitDoubtful();
   const bool hurries = !context_.startup.missed_no_packets;
   const bool yields = context_.YieldsToBacklog();
-  if (busy_visited_ < busiest_first_.size()) {
-    VisitBusy(yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep);
+  if (round_ != Round::kRest && listed_visited_ == latest_first_.size()) {
+    const bool has_more = round_ == Round::kBusy && context_.store.table().size() > kBusyAssociations;
+    round_ = has_more ? Round::kRecent : Round::kRest;
+    if (has_more) ListLatest(kMostListed);
+  }
+  // The announcements of the quiet must not hold up the associations that have traffic.
+  const size_t quiet = yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep;
+  if (round_ == Round::kBusy) {
+    VisitListed(yields    ? kBesideBacklogPerStep
+                : hurries ? kBusyPerStep
+                          : kUnhurriedPerStep,
+                Association::Wakening::kSweptAsBusy);
+  } else if (round_ == Round::kRecent) {
+    VisitListed(quiet, Association::Wakening::kSweptAsQuiet);
   } else {
-    // Their announcements must not hold up the associations that have traffic.
-    VisitQuiet(yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep);
+    VisitQuiet(quiet);
   }
   return next_step_;
 }
 
 void TakeoverSweep::VisitDoubtful() {
   for (size_t visits = 0; visits < kDoubtfulPerStep && doubtful_visited_ < doubtful_; ++doubtful_visited_) {
-    const Tcb* const tcb = context_.store.table().Find(busiest_first_[doubtful_visited_]);
+    const Tcb* const tcb = context_.store.table().Find(latest_first_[doubtful_visited_]);
     if (!tcb || tcb->outbound.all_acknowledged() || association_table_.Find(tcb->id)) continue;
     Visit(*tcb, Association::Wakening::kSweptAsBusy);
     ++visits;
@@ -58,11 +76,11 @@ void TakeoverSweep::VisitDoubtful() {
 }
 
 // One that traffic has woken meanwhile has spoken already.
-void TakeoverSweep::VisitBusy(size_t most) {
-  for (size_t visits = 0; visits < most && busy_visited_ < busiest_first_.size(); ++busy_visited_) {
-    const Tcb* const tcb = context_.store.table().Find(busiest_first_[busy_visited_]);
+void TakeoverSweep::VisitListed(size_t most, Association::Wakening wakening) {
+  for (size_t visits = 0; visits < most && listed_visited_ < latest_first_.size(); ++listed_visited_) {
+    const Tcb* const tcb = context_.store.table().Find(latest_first_[listed_visited_]);
     if (!tcb || association_table_.Find(tcb->id)) continue;
-    Visit(*tcb, Association::Wakening::kSweptAsBusy);
+    Visit(*tcb, wakening);
     ++visits;
   }
 }

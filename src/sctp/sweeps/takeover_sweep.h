@@ -9,7 +9,7 @@ namespace hitless::sctp {
 //
 // 1. the doubtful ones, whose last DATA may have died with the predecessor;
 // 2. those that carried traffic last;
-// 3. all the others.
+// 3. all the others, as far as may be in the same order. Under a heavy load they too may have lost DATA.
 class TakeoverSweep {
  public:
   TakeoverSweep(Context& context, AssociationTable& association_table, Initiator& initiator);
@@ -20,18 +20,19 @@ class TakeoverSweep {
  private:
   void Begin();
   void VisitDoubtful();
-  void VisitBusy(size_t most);
+  void ListLatest(size_t count);
+  void VisitListed(size_t most, Association::Wakening wakening);
   void VisitQuiet(size_t most);
   void Visit(const Tcb& tcb, Association::Wakening wakening);
 
   Context& context_;
   AssociationTable& association_table_;
   Initiator& initiator_;
-  bool begun_ = false;
-  std::vector<AssociationId> busiest_first_;
+  enum class Round : uint8_t { kNone, kBusy, kRecent, kRest } round_ = Round::kNone;
+  std::vector<AssociationId> latest_first_;
   size_t doubtful_ = 0;  // at the front of those
   size_t doubtful_visited_ = 0;
-  size_t busy_visited_ = 0;
+  size_t listed_visited_ = 0;
   AssociationId walked_;
   const AssociationId first_own_;
   Instant next_step_;

@@ -1,6 +1,8 @@
 #include "host/packets/packet_sender.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <poll.h>
 
 #include <random>
 
@@ -35,6 +37,31 @@ TEST_F(PacketSenderTest, OneDispatchIsEnoughWhateverTheWorkersAreDoing) {
     }
     ASSERT_EQ(sender.packets_lost(), sender.packets_queued());
   }
+}
+
+TEST_F(PacketSenderTest, PacketIsSentAgainIfTheLeaseLapsedDuringItsSystemCall) {
+  static const FileDescriptor kSocket(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+  sockaddr_in own{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof own;
+  ASSERT_EQ(bind(kSocket.get(), reinterpret_cast<sockaddr*>(&own), size), 0);
+  getsockname(kSocket.get(), reinterpret_cast<sockaddr*>(&own), &size);
+  const IpAddress loopback = *IpAddress::Parse("127.0.0.1");
+
+  Pool pool(1);
+  PacketSender sender(pool, log_, [] {  // The first call to send takes 25 ms.
+    pollfd arrived{kSocket.get(), POLLIN};
+    return Instant{1h} + (poll(&arrived, 1, 0) > 0 ? 25ms : 0ms);
+  });
+  sender.Queue({{{loopback, loopback, ntohs(own.sin_port)}, AsBytes("packet")}, kSocket.get()});
+  for (const Duration lease : {20ms, 45ms}) {
+    sender.set_fence(Instant{1h} + lease);
+    sender.Flush(Now());
+    while (pool.Dispatch(Now()) <= Now()) continue;
+  }
+  EXPECT_EQ(sender.backlog(), 0u);
+  int copies = 0;
+  for (char byte = 0; recv(kSocket.get(), &byte, 1, 0) > 0;) ++copies;
+  EXPECT_EQ(copies, 2);
 }
 
 }  // namespace

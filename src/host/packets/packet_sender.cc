@@ -83,9 +83,14 @@ Instant PacketSender::Flush(Instant now) {
   return deadline;
 }
 
+// A thread that is held up in its call may outlast the lease. A repeat costs a peer nothing, but DATA that the fence
+// has dropped may wait for our timeout.
 Instant PacketSender::SendSome(SendQueue& queue) {
+  const Instant fence = fence_;
   if (IsLeaseInDoubt()) return kNever;
-  Note(queue.Serve(in_gso_batches_, [this](uint32_t opening) { return IsLeaseLost() || opening != opening_; }));
+  Note(queue.Serve(
+      in_gso_batches_, [this](uint32_t opening) { return IsLeaseLost() || opening != opening_; },
+      [&] { return fence_clock_() >= fence && !IsLeaseLost(); }));
   return queue.backlog() > 0 ? kLongAgo : kNever;
 }
 

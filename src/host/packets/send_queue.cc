@@ -36,7 +36,8 @@ bool SendQueue::Submit() {
   return true;
 }
 
-SendOutcome SendQueue::Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late) {
+SendOutcome SendQueue::Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late,
+                             absl::FunctionRef<bool()> may_have_dropped) {
   if (backlog_ == 0) return {};
   if (round_.empty()) {
     SortByPeer();
@@ -44,6 +45,7 @@ SendOutcome SendQueue::Serve(bool in_gso_batches, const std::function<bool(uint3
   }
   const std::span unsent = std::span(round_).subspan(sent_of_round_);
   const SendOutcome outcome = SendSome(unsent, in_gso_batches, [&] { return too_late(unsent.front()->opening); });
+  if (may_have_dropped()) return {};
   if ((sent_of_round_ += outcome.taken) == round_.size()) {
     round_.clear();
     sent_of_round_ = 0;

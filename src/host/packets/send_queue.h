@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <deque>
 
@@ -28,8 +30,11 @@ class SendQueue {
   // As Add for each packet to those peers, but it keeps only a reference.
   void AddPart(const sctp::SharedPackets& packets, PeerQueueSet peers, const OutgoingPacket& blank);
 
-  // For any one thread at a time. It makes one system call, unless there is nothing to send.
-  SendOutcome Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late);
+  // For any one thread at a time. It makes one system call, unless there is nothing to send. If the fence
+  // `may_have_dropped` those packets, they stay in the queue.
+  SendOutcome Serve(
+      bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late,
+      absl::FunctionRef<bool()> may_have_dropped = [] { return false; });
 
   size_t backlog() const { return backlog_; }  // submitted
 

@@ -38,6 +38,8 @@ struct Contract {
   };
 
   bool is_declared() const { return finished_by != FinishedBy::kProtocol; }
+  // A death must then find only the messages in hand without a receipt, so the program is made to rest between effects.
+  bool needs_frequent_rests() const { return finished_by == FinishedBy::kRest && !is_one_way; }
   // `serial` is the number by which the program knows the read.
   Terms TermsOfRead(Protocol protocol, client::Association link, ByteView message, uint64_t serial) const;
   std::string KeyOfWrite(Protocol protocol, client::Association link, ByteView message) const;
@@ -45,6 +47,7 @@ struct Contract {
 
   FinishedBy finished_by = FinishedBy::kProtocol;
   std::optional<Range> answer_key;  // the bytes that an answer shares with its request, on one association
+  bool is_one_way = false;          // A whole batch may be put in doubt, so that its effects need no commit each.
 };
 
 }  // namespace hitless::exec

@@ -31,6 +31,7 @@ void Cadence::OnStir(Instant now) {
 void Cadence::OnRead(Instant now) {
   Open(now);
   OnStir(now);
+  if (rests_between_effects_ && state_ == State::kHolding) entered_ = now;
 }
 
 void Cadence::OnFed(Instant now, size_t messages, bool more_waits) {
@@ -72,14 +73,14 @@ size_t Cadence::Allowance(Instant now) const {
     case State::kHolding:
       return 0;
     case State::kRestless:
-      return std::max(batch_, kRestlessBatch);
+      return rests_between_effects_ && waits_ != 0 ? batch_ : std::max(batch_, kRestlessBatch);
   }
   return 0;
 }
 
 Duration Cadence::PatienceWithRunners() const {
   const bool is_clean = !was_doubtful_ && !follows_waits_;
-  return kForRunners + kForEachOfBatch * static_cast<int64_t>(is_clean ? batch_ - kSmallestBatch : 0);
+  return kForRunners + kForEachOfBatch * static_cast<int64_t>(is_clean ? batch_ - smallest_batch() : 0);
 }
 
 bool Cadence::IsOutOfPatience(Instant now, Activity activity) const {
@@ -103,7 +104,8 @@ Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer&
   if (commits || pending.awaits_pair) {
     if (pending.is_pair_stalled && state_ == State::kHolding) entered_ = now;  // More input would only wait too.
     // No look is made while output cannot wait. A thread may go on so for ever, and must not starve the readers.
-    const bool has_finished_batch = now >= entered_ + kForSleepers && !pending.has_unread && !program.HasThreadAtWork();
+    const bool has_finished_batch = (!rests_between_effects_ || was_restless_) && now >= entered_ + kForSleepers &&
+                                    !pending.has_unread && !program.HasThreadAtWork();
     if (state_ == State::kHolding && (has_finished_batch || IsOutOfPatience(now, Activity::kRunning))) {
       Enter(State::kRestless, now);
     }
@@ -136,11 +138,11 @@ Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer&
 }
 
 size_t Cadence::NextBatch() const {
-  const size_t waits_allowed = kSmallestBatch * most_waiters_;
-  const bool was_cheap = !was_doubtful_ || waits_ < waits_allowed;
+  const size_t waits_allowed = smallest_batch() * most_waiters_;
+  const bool was_cheap = !was_doubtful_ || waits_ < waits_allowed || (waits_ != 0 && waits_ == most_waiters_);
   const bool grows = was_limited_ && was_cheap && stirred_ < opened_ + kLongestQuickStep;
   const size_t wanted = grows ? batch_ * 2 : was_doubtful_ ? batch_ / 2 : batch_;
-  return std::clamp(std::max(wanted, waits_allowed), kSmallestBatch, kLargestBatch);
+  return std::clamp(std::max(wanted, waits_allowed), smallest_batch(), kLargestBatch);
 }
 
 void Cadence::OnCommitted(Commit commit) {

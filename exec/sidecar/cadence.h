@@ -34,6 +34,11 @@ class Cadence {
     Instant due = kNever;
   };
 
+  // With `rests_between_effects`, a step has about one effect of each thread, and a program that is working off its
+  // batch is given no more until it rests, however far behind it is.
+  explicit Cadence(bool rests_between_effects = false)
+      : rests_between_effects_(rests_between_effects), batch_(smallest_batch()) {}
+
   // Each of these voids a look that has found the program at rest.
   void OnStir(Instant now);  // It has written, called, or been waited on.
   void OnRead(Instant now);
@@ -67,16 +72,18 @@ class Cadence {
 
   void Open(Instant now);
   void Enter(State state, Instant now);
+  size_t smallest_batch() const { return rests_between_effects_ ? 1 : kSmallestBatch; }
   size_t NextBatch() const;
   bool IsOutOfPatience(Instant now, Activity activity) const;
 
+  bool rests_between_effects_;
   State state_ = State::kClear;
   Instant entered_ = kLongAgo;
   Instant opened_ = kNever;  // when the program was first fed after its last rest
   Instant stirred_ = kLongAgo;
   Instant output_since_ = kNever;
   Instant next_look_ = kLongAgo;
-  size_t batch_ = kSmallestBatch;
+  size_t batch_;
   size_t fed_ = 0;
   bool rest_seen_ = false;
   bool follows_waits_ = false;  // The last step had some.

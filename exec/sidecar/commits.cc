@@ -35,7 +35,12 @@ void ListUndone(const Association& association, size_t reads, std::span<const Wr
 }  // namespace
 
 Commits::Commits(Context& context)
-    : context_(context), collected_(context.commons.steps), committed_(collected_), safe_(collected_), exposed_(safe_) {
+    : context_(context),
+      cadence_(context.settings.contract.needs_frequent_rests()),
+      collected_(context.commons.steps),
+      committed_(collected_),
+      safe_(collected_),
+      exposed_(safe_) {
   context.commons.safe_steps = safe_;
   context.commons.fences_sends = context.settings.fence_every_send;
 }

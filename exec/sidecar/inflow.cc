@@ -208,8 +208,7 @@ void Inflow::FeedNow(Socket& socket, size_t most_messages) {
 
 // A mark would put messages in doubt for which a receipt can say exactly whether they are.
 void Inflow::MarkUnread() {
-  const Contract::FinishedBy receipt = context_.settings.contract.finished_by;
-  if (receipt == Contract::FinishedBy::kAnswer || receipt == Contract::FinishedBy::kCall) return;
+  if (context_.settings.contract.is_declared() && !context_.settings.contract.is_one_way) return;
   for (Socket* const socket : context_.sockets.unread) {
     for (size_t i = 0; i < socket->pipe.written(); ++i) {
       const Record& record = socket->pipe.records()[i];

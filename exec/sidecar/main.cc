@@ -50,7 +50,12 @@ void DeclareContract(CLI::App& app, Contract& contract) {
          "The bytes that an answer shares with its request; implies --finished-by answer")
       ->type_name("OFFSET:LENGTH");
   app.add_flag_callback(
-      "--one-way", [=] { declare(kRest); }, "The same as --finished-by rest");
+      "--one-way",
+      [=, &contract] {
+        declare(kRest);
+        contract.is_one_way = true;
+      },
+      "Like --finished-by rest, but a collector is faster, and its death sets a whole batch aside");
 }
 
 void Declare(CLI::App& app, Settings& settings) {

@@ -225,6 +225,32 @@ TEST_F(CadenceTest, OneThreadWithAnEffectForEachMessageNeverHasMoreThanThreeInDo
   }
 }
 
+TEST_F(CadenceTest, UnderTheContractRestAThreadHasAtMostOneFinishedMessageInDoubt) {
+  cadence = Cadence(/*rests_between_effects=*/true);
+  for (int step = 0; step < 20; ++step) {
+    EXPECT_LE(cadence.Allowance(now), 2U);
+    StepWithWaits(1);
+  }
+  for (int step = 0; step < 12; ++step) StepWithWaits(400);
+  EXPECT_GE(cadence.Allowance(now), 400U) << "threads that wait together share the round trip";
+}
+
+TEST_F(CadenceTest, UnderTheContractRestAProgramThatWasOnceRestlessIsLetWorkOffItsInput) {
+  cadence = Cadence(/*rests_between_effects=*/true);
+  FeedBatch();
+  program.activity = Activity::kRunning;
+  RunFor(150ms);
+  ASSERT_TRUE(cadence.is_restless());
+  pending.has_unread = true;
+  int fed = 0;
+  for (int read = 0; read < 1000; ++read) {
+    cadence.OnRead(now);
+    RunFor(1ms);
+    fed += cadence.Allowance(now) != 0 ? 1 : 0;
+  }
+  EXPECT_LE(fed, 100);
+}
+
 TEST_F(CadenceTest, AProgramWithOneEffectForAllItHasReadCatchesUpInLargeBatches) {
   for (int step = 0; step < 12; ++step) StepWithWaits(1, SIZE_MAX);
   EXPECT_EQ(cadence.Allowance(now), Cadence::kLargestBatch);

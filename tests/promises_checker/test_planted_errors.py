@@ -354,6 +354,22 @@ def test_a_commit_that_a_successor_shows_to_be_undone_is_found():
     assert "commit_undone" in run.findings_of_the_ledger()
 
 
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_successor_without_messages_bears_witness_only_in_its_own_lineage(has_ended):
+    run = Run()
+    run.mode = "twin"
+    run.resume("twin1", flags=FRESH)
+    for commit in 1, 2:
+        run.deliver("twin1", commit)
+        run.add("twin1", COMMIT, aux=commit)
+        run.add("twin1", ACCEPTED, id=commit)
+    for log, resumed in ("twin2", dict(flags=FRESH) if has_ended else dict(id=1, aux=1)), ("twin3", dict(id=2, aux=1)):
+        run.resume(log, **resumed)
+        run.add(log, COMMIT, aux=1)
+        run.add(log, ACCEPTED, id=1)
+    assert ("accepted_commit_undone" in run.findings()) == (not has_ended)
+
+
 @pytest.mark.parametrize(
     "reads, finding",
     [([2], None), ([], "in_sacked_never_seen"), ([1, 2], "in_repeat_after_confirmed_commit"), ([2, 3], "in_phantom")],

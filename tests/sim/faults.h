@@ -97,7 +97,7 @@ class Faults {
   Duration least_length_{};  // of any fault that begins now
   bool storming_ = false;
   Instant disk_mended_at_;
-  std::array<std::pair<Disk::Files, Instant>, kMachines> backups_;  // by Place
+  std::array<Disk::Files, kMachines> backups_;  // by Place
 };
 
 }  // namespace hitless::sim

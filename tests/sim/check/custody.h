@@ -32,13 +32,12 @@ class Custody {
       if (source.on_disk) written_.insert(letter);
     }
   }
-  // What the machine held of earlier epochs, and lacks now, was never acknowledged or has been committed. Unless a WAL
-  // has forgotten it: then no later copy replaces it.
-  void OnWholeCopy(Place machine, Source whole, const Holdings& holdings, auto&& is_forgotten) {
+  // What the machine held of earlier epochs, and lacks now, was never acknowledged or has been committed.
+  void OnWholeCopy(Place machine, Source whole, const Holdings& holdings) {
     std::erase_if(holders_[Index(machine)], [&](const auto& entry) {
       const auto& [source, destroyed] = entry.second;
       return !destroyed && source.lineage == whole.lineage && source.epoch < whole.epoch &&
-             !holdings.contains(entry.first) && !is_forgotten(entry.first);
+             !holdings.contains(entry.first);
     });
   }
   void OnSpooling(Place machine, const Holdings& holdings) {

@@ -28,7 +28,7 @@ class Ledger : public Witness {
   Conversation OnBegan(uint16_t peer_port, uint64_t failed_dials) override {
     return book_.OnBegan(peer_port, failed_dials);
   }
-  void OnEstablished(Conversation conversation) override { book_.OnEstablished(conversation); }
+  void OnEstablished(Conversation) override {}
   void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
   void OnAcknowledged(uint32_t letter) override;
   void OnProbeTaken(Conversation conversation, Duration waited) override;
@@ -108,10 +108,8 @@ class Ledger : public Witness {
   std::vector<uint32_t> ConsumedIn(TransactionNumber number) const;  // letters and notices
 
   bool IsOwed(uint32_t letter) const;  // to the application
-  bool IsOwedFromForgottenMoment(uint32_t letter) const;
   bool IsUnseenMessage(uint32_t letter) const { return entries_[letter].conversation != 0 && !entries_[letter].seen; }
   // A machine no longer has it. That may cost nothing in the end, but only by luck.
-  void OnToldOfWal() { told_of_wal_at_ = run_.now(); }
   void OnGivenUp(uint32_t letter);
   // The gateway has vouched for this letter, by a SACK or by accepting it, and it has yet to arrive.
   std::function<void(uint32_t)> on_vouched_for;
@@ -137,11 +135,10 @@ class Ledger : public Witness {
     uint32_t previous = 0;              // in its stream's order
     TransactionNumber transaction = 0;  // that sent it
     bool seen = false;                  // by some instance: the message if inbound, its failure notice if outbound
-    std::optional<Instant> seen_unflagged;
+    bool seen_unflagged = false;
     bool acknowledged = false;
     Instant acknowledged_at;           // in full
     bool arrived = false;              // at the peer, or in a transaction that is real or written off
-    Instant skipped_at = kNever;       // first
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
     bool committed = false;            // in a real transaction: the message if inbound, its failure notice if outbound
     bool failed_by_library = false;
@@ -173,7 +170,6 @@ class Ledger : public Witness {
   bool IsSent(const Entry& entry) const {
     return entry.transaction != 0 && transactions_[entry.transaction].real.has_value();
   }
-  bool Remembers(TransactionNumber later, TransactionNumber earlier) const;
   void ConsumeAll(TransactionNumber number);
   void OnSpooledCheckpoint(ByteView checkpoint);
   void CheckName(Entry& entry, const client::MessageName& name);
@@ -184,7 +180,6 @@ class Ledger : public Witness {
   void OnVouchedFor(uint32_t letter);
   void CheckStall(const Entry& entry, Conversation conversation);
   bool IsDestroyed(const Entry& entry) const;
-  bool IsToldOfWal() const;
   bool MayLackLatestCopy() const;
   // Its writer knows that another owner may get its notice.
   bool IsAnothersToReport(const Entry& entry) const;
@@ -209,7 +204,6 @@ class Ledger : public Witness {
   std::map<std::pair<Conversation, uint16_t>, std::map<Instant, uint32_t>> latest_from_spools_;
   std::map<Conversation, std::map<Instant, Duration>> probes_;  // what each has cost, by when it was taken
   std::map<std::pair<Conversation, bool>, Instant> moved_at_;   // under overload, and by whether it is inbound
-  Instant told_of_wal_at_ = kLongAgo;
   Duration worst_stall_{};
 };
 

@@ -105,8 +105,7 @@ void ProxyBook::OnArrived(Conversation at, const Saying& saying, const Arrival& 
 
 // Its lineage is noted as it begins, and may just then be changing.
 bool ProxyBook::IsOfLostLineage(const Talk& talk) const {
-  return circumstances_.lineage_broken() &&
-         (talk.lineage != circumstances_.recorded_lineage || talk.lineage == 0 || circumstances_.rolled_back);
+  return circumstances_.lineage_ended && (talk.lineage != circumstances_.recorded_lineage || talk.lineage == 0);
 }
 
 // What a lost lineage had is in its spools, which the other classes of run look at.

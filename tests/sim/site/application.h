@@ -27,7 +27,6 @@ class Application final : public Program, private Random {
 
   // These do nothing unless it owns the mailbox. Write and CloseOne choose an association at random.
   void Write(size_t messages);
-  void ReportAssociations() const;
   void WriteToAll();
   void CloseOne(bool abort);
 

@@ -37,3 +37,40 @@ This was a lead, and no design can remove it while output may go on with one dis
 Let A's disk be ahead of B's, as it may be by any amount after 2 ms. In the first history A syncs a message into its last file, the SACK leaves, and the power fails. In the second the power fails just before that write. A check of the file system then takes that file in both.
 Whatever A had synced beforehand, such as a mark that it goes on alone, is in both, and B's disk is the same. So the remains are equal, a SACKed message is lost in the first, and the second must be told the same.
 A mark could only make it rarer, for one more sync whenever a disk is late. `damaged` means that something *may* be missing, and the spool still gives all that the other disk has.
+
+## A copy says how far the log was revealed
+
+Two wrong answers had one cause. A mate gets the primary's memory, so its copy can be ahead of a lone primary's disk, by facts that nobody was told of.
+
+- If that copy was partial, `HasGap` called the deliveries in between lost, and the spool `damaged`.
+- If it was whole, and its machine was not awaited, it came after the seal and was kept as `late`. That was seed 458 of `overlap.py`, which failed again on the first try: a paused standby had been dropped, and read the rest of the log from its socket after the primary had lost power.
+
+| option | outcome |
+| --- | --- |
+| Drop `HasGap`. | Rejected. If the primary's disk is gone and the mate has an older whole copy, the same picture is a real loss. |
+| Let the head say whether a copy is the primary's own WAL. | Rejected. It does not cover a WAL that is filling, nor the late spool. |
+| Use the index that the primary already reports as released. | Rejected. Early in an epoch that is an index of the epoch before, which would look like a loss. |
+| **Each copy has the stamp of the primary's note.** | Chosen. It goes with the primary's report of its disk, and into each batch of the WAL, for 12 bytes. |
+
+A partial copy now has a gap if no other reaches that stamp, which also shows lost sends and held chunks. For a filling WAL the stamp stops once output relies on that WAL. A copy that comes after the seal is removed if the seal covers its stamp, and nobody was given up.
+The stamp lags by a batch, so it errs towards silence only if a disk is also put back by about that much.
+
+## `mailbox export` after a lineage has ended
+
+It said `whole` and listed nothing, while the list was in spools. It now names those, or the machine that they wait for, and fails. To merge them into the list would repeat messages whose spool the operator has imported and not yet removed.
+Its first line is left out if the list is empty and whole, unless `--retained` asks for the window.
+
+## `--finished-by rest` behind a backlog
+
+A death set aside 2,996 messages, of which 3 were unfinished. There were two causes.
+
+- A collector's messages were marked a whole batch ahead, so that its effects need no commit each. Every declared contract now does without that. `--one-way` keeps it, since programs of 2.0.1 rely on its speed.
+- A program that had once failed to rest within 100 ms was given 256 messages at a time, and 5 ms to rest. With a round trip for each effect it never did. Under `rest`, patience now runs from its last read, and a step has one effect for each thread.
+
+An exact list costs a round trip for each effect, under any design: two effects with no commit between them leave the pair the same whether the second has happened or not.
+The batch still doubles after a step with one effect, since a program may store all that it has read at once. So a program that stores each message has at most one finished message in the list, and the first effect after a long run without any can have a whole batch.
+
+## The checker's witness
+
+Seed 409 of `overlap.py` passed when it was played again, so I judged by the code, and the lead was right. A sole owner that had no live message counted as a witness in any lineage, though its checkpoint shows which it is of.
+`check.cc` now follows each tenure's checkpoint back to a fresh one. Where both tenures have had a message, it judges as before. A written history shows both sides: no finding across a lineage's end, and one within a lineage.

@@ -11,6 +11,7 @@ void FollowerDisk::OnReport(const link::OnDisk& report) {
   local_.mates_disk() = {
       std::max(local_.mates_disk().holds, report.holds), report.is_sound, {report.wal_room, report.disk_size}};
   local_.log().OnReleased(report.released);
+  local_.log().replica().revealed = report.revealed;
 }
 
 void FollowerDisk::OnApplied() {
@@ -31,6 +32,7 @@ std::optional<link::OnDisk> FollowerDisk::PollReport() {
   if (!has_report_) return std::nullopt;
   link::OnDisk report = local_.Report();
   report.released = {};
+  report.revealed = {};
   return std::exchange(told_, report) == report ? std::nullopt : told_;
 }
 

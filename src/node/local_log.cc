@@ -35,6 +35,10 @@ void LocalLog::EraseWal(Permit permit) {
 
 size_t LocalLog::EndTurn(Wal::Relief relief, bool is_sole) {
   log_.EndTurn();
+  const pair::Revealed& note = context_.revealed.note();
+  Replica& replica = log_.replica();
+  if (note.lineage == replica.lineage && note.stamp.index != 0)
+    replica.revealed = std::max(replica.revealed, note.stamp);
   if (mates_disk_.room.at_most != SIZE_MAX) context_.mates_disk_size = mates_disk_.room.at_most;
   if (!wal_) return 0;
   wal_->SetSole(is_sole);
@@ -49,7 +53,8 @@ link::OnDisk LocalLog::Report() const {
           .always = context_.config.pair.wal_always,
           .released = log_.released(),
           .wal_room = context_.wal_room,
-          .disk_size = context_.disk_size()};
+          .disk_size = context_.disk_size(),
+          .revealed = log_.replica().revealed};
 }
 
 // Either machine may have to go on alone, so the smaller disk counts, even while it is away. But other files that fill

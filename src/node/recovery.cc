@@ -43,6 +43,8 @@ void Recovery::Take(const replication::WalBatch& batch) {
   misfit_ = misfit_ || !found.replica->Apply(batch.facts);
   if (misfit_) return TakeBehindFlaw(batch);
 
+  LogStamp& revealed = found.replica->revealed;
+  if (found.replica->whole || !batch.relied_on || revealed == LogStamp{}) revealed = batch.revealed;
   found.end.position = batch.position;
   found.end.mates_disk_size = batch.mates_disk_size;
   found.end.index = batch.has_stamp() ? batch.index : replication::LogIndex{batch.position.value};

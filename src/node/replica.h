@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/format_level.h"
+#include "base/log_stamp.h"
 #include "mailbox/store.h"
 #include "sctp/state/store.h"
 #include "spool/deletions.h"
@@ -92,8 +93,10 @@ struct Replica {
   bool whole = false;                    // it has had the end of a snapshot
   bool is_salvaged = false;              // It is what a WAL had behind a flaw, and that WAL has lost something.
   std::optional<uint64_t> loss_ends_at;  // as in spool::Head
-  spool::Deletions deletions;            // until it is whole
-  sctp::Orphans restated_orphans;        // by the snapshot that is under way
+  // How far the log is known to have been revealed. If this is not whole, only what was revealed without it counts.
+  LogStamp revealed;
+  spool::Deletions deletions;      // until it is whole
+  sctp::Orphans restated_orphans;  // by the snapshot that is under way
   // Of the log that its last fact came from.
   Lineage lineage;
   Epoch epoch;

@@ -35,6 +35,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     order.copies.back().is_partial = !copy->whole;
     order.copies.back().is_salvaged = copy->is_salvaged;
     order.copies.back().loss_ends_at = copy->loss_ends_at;
+    order.copies.back().revealed = copy->revealed;
     order.copies.back().deletions = &copy->deletions;
     consignment.bytes += order.copies.back().bytes();
   }

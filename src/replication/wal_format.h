@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/codec.h"
+#include "base/log_stamp.h"
 #include "base/names.h"
 #include "base/shared_bytes.h"
 #include "replication/position.h"
@@ -56,6 +57,7 @@ struct WalBatch {
   Lineage lineage;
   ByteView signposts;
   uint64_t mates_disk_size = UINT64_MAX;  // as last heard: see node::DiskBudget
+  LogStamp revealed;                      // when it was written; zero before version 3
 
   bool has_stamp() const { return epoch != Epoch{}; }
   static void Fields(auto& self, auto&& visit) {
@@ -66,7 +68,8 @@ struct WalBatch {
     std::array<uint8_t, 9> sole{};  // Only version 2 uses these two.
     std::array<uint8_t, 20> stamp{};
     visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(sole), Appended(self.relied_on),
-          Appended(stamp), Appended(self.lineage), Appended(self.signposts), Appended(self.mates_disk_size));
+          Appended(stamp), Appended(self.lineage), Appended(self.signposts), Appended(self.mates_disk_size),
+          Appended(self.revealed));
   }
 };
 

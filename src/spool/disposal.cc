@@ -11,10 +11,13 @@ constexpr size_t kMostFinishedRemembered = 4096;
 
 // What a WAL had behind a flaw may go on beyond its stamp, if its machine was one that the seal should have waited for.
 bool IsCovered(const Index& index, const mailbox::Seal& seal) {
-  // A catch-up may have got ahead of the primary's disk, but nothing was revealed on its account.
-  const bool was_catching_up = index.head && index.head->is_partial && !index.head->is_salvaged &&
-                               index.label.epoch == seal.covers.epoch && !seal.has_given_up;
-  if (seal.covers == LogStamp{} || (index.stamp() > seal.covers && !was_catching_up)) return false;
+  // A mate that was not awaited may have got ahead of the primary's disk, but nothing was revealed on its account.
+  const LogStamp revealed = index.head ? index.head->revealed() : LogStamp{};
+  const bool has_nothing_revealed =
+      revealed != LogStamp{} ? revealed <= seal.covers
+                             : index.head && index.head->is_partial && index.label.epoch == seal.covers.epoch;
+  const bool is_only_ahead = has_nothing_revealed && !index.head->is_salvaged && !seal.has_given_up;
+  if (seal.covers == LogStamp{} || (index.stamp() > seal.covers && !is_only_ahead)) return false;
   const bool has_known_end = index.head && !index.head->is_salvaged;
   return (!index.head || index.head->branch == seal.branch) && (has_known_end || !seal.has_given_up);
 }

@@ -58,6 +58,7 @@ Extract::Extract(Copy copy, const std::string& application)
   head_.index = copy_.index();
   head_.loss_ends_at = copy_.loss_ends_at;
   head_.origin = {NamesOfMailboxes(copy_), releases.keepers(), releases.seals().all(), position.offered};
+  head_.origin->revealed = copy_.revealed;
   head_.origin->owners = OwnersIn(position, copy_.epoch);
   if (copy_.mailboxes->Find(application) == nullptr) return;
   const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);

@@ -25,6 +25,7 @@ struct Copy {
   bool is_partial = false;
   bool is_salvaged = false;  // These two are as in Head.
   std::optional<uint64_t> loss_ends_at;
+  LogStamp revealed;  // as in Origin
   const Deletions* deletions = nullptr;
 
   uint64_t branch() const { return associations->first_since_wal().value; }

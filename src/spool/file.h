@@ -54,10 +54,11 @@ struct Origin {
   mailbox::ReleasedNames last_committed;
   mailbox::SpoolCount last_committed_count;
   mailbox::Owners owners;
+  LogStamp revealed;  // as in node::Replica. Zero if that is not known.
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.applications, self.keepers, self.seals, self.offered, self.last_committed, self.last_committed_count,
-          self.owners);
+          self.owners, self.revealed);
   }
 };
 
@@ -81,6 +82,7 @@ struct Head {
   std::span<const mailbox::Seal> seals() const { return origin ? origin->seals : std::span<const mailbox::Seal>(); }
   mailbox::DeliveryNumber offered() const { return origin ? origin->offered : summary.committed; }
   mailbox::Owners owners() const { return origin ? origin->owners : mailbox::Owners(); }
+  LogStamp revealed() const { return origin ? origin->revealed : LogStamp{}; }
   bool has_lost_some() const { return is_salvaged && loss_ends_at != 0U; }
   static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
   // Version 2.0.0 lacks these, so whatever carries a head appends them.

@@ -36,15 +36,21 @@ bool LacksWhatNoneHas(const Spool& spool, const Spool* whole) {
          whole->index.stamp() < LogStamp{spool.index.label.epoch, *head.loss_ends_at};
 }
 
-// A snapshot begins with each stream's newest messages. If it never ended, another copy must have got as far as those.
+// A partial copy lacks some of what the log had before its snapshot, so other copies must have all of that which was
+// revealed. One of version 2 does not say how much that is, but only which deliveries it lacks.
 bool HasGap(std::span<const Spool* const> latest_first) {
   const Head& latest = HeadOf(*latest_first.front());
-  const auto closes_it = [&](const Spool* other) {
-    const Head& head = HeadOf(*other);
-    return head.has_lost_some() || (!head.is_partial && head.summary.last >= latest.lacks_through);
-  };
-  return latest.is_partial && !latest.is_salvaged && latest.lacks_through != mailbox::DeliveryNumber{} &&
-         std::ranges::none_of(latest_first, closes_it);
+  const LogStamp revealed = latest.revealed();
+  if (!latest.is_partial || latest.is_salvaged) return false;
+  if (revealed == LogStamp{} && latest.lacks_through == mailbox::DeliveryNumber{}) return false;
+  for (size_t next = 1; next < latest_first.size(); ++next) {
+    const Head& head = HeadOf(*latest_first[next]);
+    if (head.has_lost_some()) return false;
+    if (revealed == LogStamp{} && !head.is_partial && head.summary.last >= latest.lacks_through) return false;
+    if (revealed != LogStamp{} && !head.is_salvaged && latest_first[next]->index.stamp() >= revealed)
+      return HasGap(latest_first.subspan(next));
+  }
+  return true;
 }
 
 }  // namespace

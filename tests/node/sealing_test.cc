@@ -14,9 +14,10 @@ class LonePrimarysLineage : public NodesWithShelves {
  protected:
   LonePrimarysLineage() {
     pair.wal_always = true;
+    pair.snapshot_steps_per_turn = 1;
     pair.Form();
     RunFor(100ms);
-    const uint32_t tag = pair.Open(Side::kA).value();
+    tag = pair.Open(Side::kA).value();
     pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
     RunFor(1s);
     pair.PowerOff(Side::kB);
@@ -35,6 +36,8 @@ class LonePrimarysLineage : public NodesWithShelves {
     ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
   }
   std::vector<std::string> AwaitedBy(Side side) { return pair.node(side).status().spools_wait_for; }
+
+  uint32_t tag = 0;
 };
 
 TEST_F(LonePrimarysLineage, IsOfferedWithoutTheStaleMate) {
@@ -42,6 +45,70 @@ TEST_F(LonePrimarysLineage, IsOfferedWithoutTheStaleMate) {
   Boot(Side::kA);
   EXPECT_THAT(AwaitedBy(Side::kA), IsEmpty());
   EXPECT_TRUE(has_offered[Index(Side::kA)]);
+}
+
+// B catches up from A's memory, and A loses power before that snapshot has ended.
+class BrokenCatchUp : public LonePrimarysLineage {
+ protected:
+  void Receive(uint32_t first, uint32_t last) {
+    for (uint32_t tsn = first; tsn <= last; ++tsn)
+      pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+    RunFor(20ms);
+  }
+  void BeginAndBreakIt() {
+    ResetShelf(Side::kB);
+    pair.Start(Side::kB);
+    const auto has_begun = [](const Replica* copy) { return !copy->whole && copy->mailboxes.Find("echo") != nullptr; };
+    for (int turns = 0; std::ranges::none_of(pair.node(Side::kB).copies(), has_begun); pair.RunFor(8ms))
+      ASSERT_LT(++turns, 100);
+    pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+    pair.PowerOff(Side::kA);
+    pair.disk_stalls.reset();
+    pair.on_link = [](Bytes&) {};
+  }
+};
+
+TEST_F(BrokenCatchUp, IsNoDamageThoughItWasAheadOfThePrimarysDisk) {
+  Receive(2, 400);
+  pair.disk_stalls = Side::kA;
+  Receive(401, 800);
+  BeginAndBreakIt();
+  const auto is_ahead_with_a_gap = [](const Replica* copy) {
+    const mailbox::Mailbox* const mailbox = copy->mailboxes.Find("echo");
+    return !copy->whole && mailbox != nullptr && mailbox->before_first().value > 401;
+  };
+  ASSERT_TRUE(std::ranges::any_of(pair.node(Side::kB).copies(), is_ahead_with_a_gap));
+  RunFor(20s);
+  ASSERT_THAT(AwaitedBy(Side::kB), ElementsAre("a"));
+  Boot(Side::kA);
+  EXPECT_TRUE(has_offered[0] || has_offered[1]);
+  EXPECT_FALSE(has_told_of_damage);
+}
+
+// A's disk has yet to hear of B, so the seal does not wait for it.
+TEST_F(BrokenCatchUp, ThatWasWholeAndNeverAdmittedLeavesNoLateSpool) {
+  pair.disk_stalls = pair.without_arbiter = Side::kA;
+  Receive(2, 5);
+  ResetShelf(Side::kB);
+  pair.Start(Side::kB);
+  RunFor(200ms);
+  ASSERT_TRUE(pair.node(Side::kB).copies().front()->whole);
+  pair.paused = Side::kB;
+  pair.PowerOff(Side::kA);
+  pair.disk_stalls = pair.without_arbiter = std::nullopt;
+  Boot(Side::kA);
+  ASSERT_TRUE(has_offered[Index(Side::kA)]);
+  pair.paused.reset();
+  RunFor(5s);
+  EXPECT_FALSE(has_late_spool);
+}
+
+TEST_F(BrokenCatchUp, ShowsTheLossOfThePrimarysDisk) {
+  Receive(2, 400);
+  BeginAndBreakIt();
+  pair.wal(Side::kA).clear();
+  Boot(Side::kA);
+  EXPECT_TRUE(has_told_of_damage);
 }
 
 TEST_F(LonePrimarysLineage, WaitsForTheMateIfTheArbiterWasWiped) {

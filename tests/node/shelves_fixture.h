@@ -47,6 +47,8 @@ class NodesWithShelves : public ::testing::Test, private EventLog {
   bool calls_get_through = true;
   std::function<void(spool::View&)> alter_view = [](spool::View&) {};
   std::array<bool, 2> has_offered{};  // a spool to any application
+  bool has_told_of_damage = false;
+  bool has_late_spool = false;
 
  private:
   void RunShelf(Side side) {
@@ -56,6 +58,8 @@ class NodesWithShelves : public ::testing::Test, private EventLog {
     spool::Report report = shelf.TakeReport();
     report.seen = seen_[Index(side)] = std::max(report.seen, seen_[Index(side)]);
     has_offered[Index(side)] |= !report.decisions.offers.empty();
+    has_told_of_damage |= std::ranges::any_of(report.spools, &spool::Status::damaged);
+    has_late_spool |= std::ranges::any_of(report.spools, &spool::Status::is_late);
     pair.OnSpoolReport(side, report);
     for (const spool::Report::Answer& reply : report.replies)
       shelves_[Index(Other(side))]->Execute(spool::Reply{reply.bytes});

@@ -306,6 +306,42 @@ TEST_F(TwoDisks, OfAMateThatTheRecordDoesNotNameCountsForNothing) {
   EXPECT_TRUE(IsSackedWithin(3s));
 }
 
+// A lone chunk has no output yet, but the primary's note counts it as revealed once its disk has it.
+TEST_F(TwoDisks, AdmitNoStandbyThatLacksWhatWasCommittedWithoutOutput) {
+  pair.PowerOff(Side::kB);
+  pair.RunFor(1s);
+  pair.tick = 1ms;
+  pair.disk_stalls = Side::kB;
+  Bytes acknowledgements;
+  pair.on_link = [&](Bytes& bytes) {
+    ByteView rest = bytes;
+    const auto record = TakeRecord(rest);
+    if (record && record->type == link::Acknowledgement::kType) Append(acknowledgements, std::exchange(bytes, {}));
+  };
+  pair.Start(Side::kB);
+  const auto is_whole = [&] { return !acknowledgements.empty() && pair.node(Side::kB).copies().front()->whole; };
+  for (int turns = 0; !is_whole(); pair.RunFor(1ms)) ASSERT_LT(++turns, 5000);
+  for (int packets = 0; packets < 30; ++packets, pair.RunFor(1ms)) Receive(1, 10);  // Its SACKs are now delayed.
+  pair.RunFor(12ms);
+
+  const auto cut = [](Bytes& bytes) { bytes.clear(); };
+  pair.on_link = cut;
+  const size_t sacks = pair.sacks;
+  Receive(1, 10);
+  pair.RunFor(4ms);
+  ASSERT_EQ(pair.sacks, sacks);
+
+  // They arrive late, with B's next report of its disk.
+  pair.paused = Side::kA;
+  pair.on_link = [&](Bytes& bytes) { Append(bytes, std::exchange(acknowledgements, {})); };
+  pair.disk_stalls.reset();
+  pair.RunFor(4ms);
+  ASSERT_TRUE(acknowledgements.empty());
+  pair.on_link = cut;
+  pair.paused.reset();
+  for (int turn = 0; turn < 100; ++turn, pair.RunFor(1ms)) ASSERT_FALSE(pair.arbiter().record->standby);
+}
+
 // A lone primary holds a backlog, which the standby that joins it must write.
 class StandbyThatJoinsABacklog : public TwoDisks {
  protected:

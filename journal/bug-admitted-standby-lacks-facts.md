@@ -6,4 +6,4 @@ Found by a sweep of fresh seeds: `hitless-sim --class rejoin --shards --seed 270
 
 **Cause.** A standby was admitted by what output had been released, while the note of what was revealed followed the log's commit. Both now use the latter.
 
-**Test.** With that one line, 8d79fdb8 plays the seed alike until the admission, does not make it, and passes. Later changes have redrawn the seed, so `sim.admits_a_standby_by_the_frontier_of_the_note` now passes without the fix too.
+**Test.** With that one line, 8d79fdb8 plays the seed alike until the admission, does not make it, and passes. Later changes have redrawn the seed, so `sim.admits_a_standby_by_the_frontier_of_the_note` passed without the fix too. `AdmitNoStandbyThatLacksWhatWasCommittedWithoutOutput` scripts the history, and fails without it.

@@ -127,6 +127,7 @@ std::string OneList::FirstLine(int64_t now, bool is_whole, uint64_t messages) co
     from = std::max(from, std::min(run.whole_since, now));
     left += run.without_receipt - std::min(run.without_receipt, run.found_without_receipt);
   }
+  if (messages == 0 && left == 0 && is_whole && !choice_.all_copies) return {};  // There is nothing to say.
   return nlohmann::ordered_json{{"type", "window"},    {"application", application_},  {"from", from},
                                 {"to", now},           {"left_without_receipt", left}, {"whole", is_whole},
                                 {"messages", messages}}
@@ -136,7 +137,7 @@ std::string OneList::FirstLine(int64_t now, bool is_whole, uint64_t messages) co
 absl::Status OneList::Print(int64_t now, bool is_whole, const std::function<void(const std::string&)>& print) {
   Place place{0, set_aside_.size()};
   if (absl::Status status = EachKept([&](const Item&) { ++place.lines; }); !status.ok()) return status;
-  print(FirstLine(now, is_whole, place.lines));
+  if (const std::string first = FirstLine(now, is_whole, place.lines); !first.empty()) print(first);
   const absl::Status status = EachKept([&](const Item& item) {
     ++place.line;
     print(Export(item, place));

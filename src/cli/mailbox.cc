@@ -136,7 +136,9 @@ Outcome ExportOneList(const host::Config& config, const Pair& pair, const Remote
   aside::OneList list(options.application, {options.retained, {options.names.begin(), options.names.end()}});
   for (RemoteMailbox::Entry& entry : *set_aside) list.AddSetAside(std::move(entry.item));
   absl::Status status = GatherRetained(config, pair, options.application, list);
-  if (const std::optional<std::string> missing = list.MissingName(); missing && status.ok())
+  const std::optional<std::string> missing = list.MissingName();
+  if (options.names.empty() || missing) status.Update(CheckThatNoneIsSpooled(pair, options.application));
+  if (missing && status.ok())
     return absl::NotFoundError(fmt::format("No message named {} is set aside or retained.", *missing));
   status.Update(list.Print(time(nullptr), status.ok(), [](const std::string& line) { std::puts(line.c_str()); }));
   if (!SaveExport(stdout, "-")) status.Update(absl::DataLossError("Cannot write the export."));

@@ -1,6 +1,7 @@
 #include "cli/retained.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 
 #include <thread>
 
@@ -128,6 +129,25 @@ absl::Status GatherRetained(const host::Config& config, const Pair& pair, const 
       AskOfRetained(pair, application, "/mailbox/list-retained", [&](const Json& page) { gatherer.TakePage(page); });
   status.Update(gatherer.status());
   return status;
+}
+
+absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& application) {
+  const Json& status = *(*pair.Primary())->status;
+  std::vector<std::string> ids;
+  for (const Json& spool : status.value("spools", Json::array())) {
+    const auto owner = spool.at("application").get<std::string>();
+    if (owner.starts_with(application + "/")) ids.push_back(spool.at("id"));
+  }
+  if (!ids.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("The list from before the pair lost its state is in the spools {}. Give each to `hitless spool "
+                    "export --id`, and then remove it.",
+                    fmt::join(ids, ", ")));
+  }
+  const auto awaited = status.value("spools_wait_for", std::vector<std::string>());
+  if (awaited.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "The list from before the pair lost its state may be on machine {}, which is away.", awaited.front()));
 }
 
 void AwaitEndOfReaders(const Pair& pair, const std::string& application) {

@@ -10,6 +10,8 @@ namespace hitless::cli {
 // It adds all that it can, even if it fails.
 absl::Status GatherRetained(const host::Config& config, const Pair& pair, const std::string& application,
                             aside::OneList& list);
+// Fails if an ended lineage's part of the list is in spools, or may be.
+absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& application);
 // Gives the primary time to notice the end of a program that has just been killed.
 void AwaitEndOfReaders(const Pair& pair, const std::string& application);
 Outcome DropRetained(const Pair& pair, const std::string& application);

@@ -40,6 +40,7 @@ class TheOneList : public testing::Test {
     for (const Bytes& block : blocks) list.AddBlock(block, kRunAtWork);
     std::vector<std::string> lines;
     text.clear();
+    window = {{"messages", 0}};
     const auto print = [&](const std::string& line) {
       const auto json = nlohmann::json::parse(line);
       if (text.empty()) {

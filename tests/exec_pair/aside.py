@@ -34,7 +34,7 @@ class Aside:
         return [bytes.fromhex(each["payload"]) for each in self._exported()[1:]]
 
     def window(self):
-        return self._exported()[0]
+        return self._exported("--retained")[0]
 
     def _exported(self, *options):
         """A change of roles, which a busy machine may cause, refuses the export. No other failure is tried again."""

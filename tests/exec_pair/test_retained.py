@@ -110,6 +110,13 @@ def test_without_copies_the_export_still_counts_the_reads_that_had_no_receipt(ru
     assert (aside.retained(), aside.window()["left_without_receipt"]) == ([], left)
 
 
+def test_an_export_with_nothing_in_doubt_is_empty(run, peer, port, aside):
+    program = run(ECHO % "", "--finished-by", "rest")
+    exchange(peer, peer.connect(port), b"1", b"2", b"3")
+    program.stop()
+    assert aside.command("export") == ""
+
+
 def test_an_open_diameter_request_outlasts_its_retained_copy(run, peer, port, aside):
     text = """
 ours = listening().accept()[0]

@@ -1,6 +1,7 @@
 """The messages of a spool join those that are set aside."""
 
 import json
+import subprocess
 
 import lab as the_lab
 import pytest
@@ -81,7 +82,10 @@ def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, pe
     second.stop()
     restart(lab)
     eventually(lambda: lab.status("t").get("role") == "primary")
-    eventually(lambda: any(each["application"] == f"{name}/aside" for each in spools(lab)))
+    (spool,) = eventually(lambda: [each for each in spools(lab) if each["application"] == f"{name}/aside"])
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        aside.command("export", stderr=subprocess.PIPE)
+    assert spool["id"] in failure.value.stderr and json.loads(failure.value.stdout)["whole"] is False
     aside.command(
         "import",
         input=lab.command(

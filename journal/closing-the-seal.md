@@ -74,3 +74,22 @@ The batch still doubles after a step with one effect, since a program may store 
 
 Seed 409 of `overlap.py` passed when it was played again, so I judged by the code, and the lead was right. A sole owner that had no live message counted as a witness in any lineage, though its checkpoint shows which it is of.
 `check.cc` now follows each tenure's checkpoint back to a fresh one. Where both tenures have had a message, it judges as before. A written history shows both sides: no finding across a lineage's end, and one within a lineage.
+
+## Open: commits that only a filling WAL has
+
+This was found by reading, and has no test. A successor may reveal on a WAL that is still filling (`AndTakesOverServesFromAFillingWal*`). If its power then fails, the spool is the old primary's whole copy merged with that partial one.
+The partial copy has the commits, but only as delivery numbers, and never had the messages. So nothing takes them out of the older copy, unless the instance lives and reports them.
+
+Numbers will not do, since a spool has none, and deliveries overtake and are set aside. The plan:
+
+1. While a WAL is relied on and not whole, each batch carries a signpost with the names of what `Store::consumed` has gained. That list still has every commit which the mate's disk lacks.
+2. `Recovery` gathers those names for a copy that never became whole, and `Extract` puts them into its `Origin`.
+3. `Reading` and the export leave them out, as they do `FinalCommits`, if no copy is of a later epoch.
+
+## What was run
+
+| run | result |
+| --- | --- |
+| `sweep_seeds.py`, 33,744 seeds on two builds, and more on a third | No loss, repeat or wrong answer in the pair. Three seeds of the new class `proxy` failed on an early build of it, and one of `storms` stalled for 3,089 ms. `slow-cores` and `chokes` were left out. The aim of 200,000 is missed. |
+| `overlap.py --seed 456 --runs 12` | All passed both judges, with 271 faults. |
+| The cost of `rest` for a program with effects | Not measured. |

@@ -91,5 +91,5 @@ Numbers will not do, since a spool has none, and deliveries overtake and are set
 | run | result |
 | --- | --- |
 | `sweep_seeds.py`, 33,744 seeds on two builds, and more on a third | No loss, repeat or wrong answer in the pair. Three seeds of the new class `proxy` failed on an early build of it, and one of `storms` stalled for 3,089 ms. `slow-cores` and `chokes` were left out. The aim of 200,000 is missed. |
-| `overlap.py --seed 456 --runs 12` | All passed both judges, with 271 faults. |
+| `overlap.py --seed 456 --runs 12` | All passed both judges, with 272 faults. |
 | The cost of `rest` for a program with effects | Not measured. |

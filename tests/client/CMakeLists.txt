@@ -5,7 +5,7 @@ hitless_python_tests(client TIMEOUT 300 LIBRARY LAUNCHER unshare --map-root-user
 add_executable(client_sockets_tests sockets_test.cc $<TARGET_OBJECTS:hitless_client>)
 set_target_properties(client_sockets_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_compile_options(client_sockets_tests PRIVATE -O0 -g1)
-target_link_libraries(client_sockets_tests PRIVATE GTest::gtest_main hitless_client_core OpenSSL::SSL Threads::Threads)
+target_link_libraries(client_sockets_tests PRIVATE GTest::gtest_main hitless_client_sockets Threads::Threads)
 add_test(NAME client_sockets COMMAND client_sockets_tests --gtest_brief=1)
 
 # Not a test: see journal/client-library.md.

@@ -11,10 +11,10 @@ At 420,000 messages/s the busiest associations waited 2.5 s, and the others 77 m
 ## The model
 
 Drills differ by a fifth between equal runs. So most choices were made in `pair_overload`: two real nodes, the real library and the drill's lean peers on virtual time. A packet costs the primary 1.8 µs to read and 2.4 to send, and a message 2.5.
-It is a rough tool, which commit MODEL has. Unless said otherwise it had 7,000 associations with the traffic of `ten-pairs`, and a capacity of 260,000 messages/s without lingering and about 310,000 with it.
+It is a rough tool, which was not kept up. Unless said otherwise it had 7,000 associations with the traffic of `ten-pairs`, and a capacity of 260,000 messages/s without lingering and about 310,000 with it.
 It has no threads, and its waits are exact. That hid the fault under [the requests' share](#the-requests-share).
 
-These are the worst waits in ms, inbound and outbound. Each line includes those above it, but for the two in brackets.
+These are the worst waits in ms, inbound and outbound. Each line includes those above it, but for those in brackets.
 
 | | a power cut at 280,000/s | 330,000/s for 3 s |
 | --- | --- | --- |
@@ -26,7 +26,8 @@ These are the worst waits in ms, inbound and outbound. Each line includes those 
 | lingering of up to 45 ms while requests wait, in place of 25 | 251 and 218 | 1,079 and 194 |
 | requests yield from 4 ms, in place of 8 | 208 and 210 | 793 and 230 |
 | (that, with a share for requests from the start) | 746 and 180 | 867 and 218 |
-| **as it is now** | 253 and 248 | 342 and 564 |
+| sends that are owed, in place of the requests' wait; see below | 253 and 248 | 342 and 564 |
+| yielding from 8 ms again, and lingering only beyond 10 ms of waiting, so that a hiccup of 35 ms costs 75 and not 108 | 266 and 216 | 782 and 398 |
 
 ## What we learnt
 
@@ -53,7 +54,10 @@ The other was older. `CatchUpPace` gave up when the mate's delay passed 1 s and 
 
 `tools/overload.py N --cores 2 --associations 7000 --peers 24`, for 3 or 4 s, on a host that others shared. No association ended, and the standby stayed.
 
-GOODPUT
+| offered, thousands a second | 470 | 500 | 950 | 1,000 | 2,300 |
+| --- | --- | --- | --- | --- | --- |
+| carried, in one run each | 465 | 462 | 574 | 482 | 508 |
+| longest gap of an association, ms | 159 | 411 | 393 | 442 | 517 |
 
 With 20,000 associations over IP on two cores, twice their capacity and a power cut, 195,000/s were carried and none ended.
 
@@ -69,4 +73,4 @@ With 20,000 associations over IP on two cores, twice their capacity and a power 
   Narrow windows then only lower the goodput. Cheaper packets are the remedy.
 - **A flood delays the same peer's other associations,** by up to 550 ms in the model, since `FairQueue` has one queue for each peer.
 - **The rejoin at the peak.** The mate gets its address back before it has applied its snapshot. For 250 ms a third of the peers' bytes then did not reach the primary, which was holding nothing back.
-- **Requests yield to any 4 ms of unsent packets,** which near the capacity is most of the time. So sends wait about three times as long as messages there.
+- **Requests yield to any 8 ms of unsent packets,** which near the capacity is often. So sends wait about three times as long as messages there.

@@ -157,7 +157,7 @@ void Policy::Batch() {
       std::max(commit_.link_fill * Milliseconds(LinkGauge::kShortestPeriod), Milliseconds(commit_.wal_wait));
   const double longest_ms = std::clamp(60 - commit_ms, 25.0, 45.0);
   pace_.linger =
-      std::max(OfMilliseconds(std::min(2 * (input_wait_ms_ - 4), longest_ms)), GrowWithRate(kHeavyRate, 3500us));
+      std::max(OfMilliseconds(std::min(1.5 * (input_wait_ms_ - 10), longest_ms)), GrowWithRate(kHeavyRate, 3500us));
   regulator_.SetLinger(pace_.linger);
   // A SACK lingers too, and the peer waits for the sum.
   pace_.extra_sack_delay =
@@ -166,7 +166,7 @@ void Policy::Batch() {
 
 void Policy::HoldBack() {
   using enum Pace::Requests;
-  constexpr Duration kRequestsYieldAt = 4ms;
+  constexpr Duration kRequestsYieldAt = 8ms;
   // Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
   constexpr size_t kRationOnFullLink = 2 * kKiB;
   const bool had_share = RequestsOverShare() >= 1;

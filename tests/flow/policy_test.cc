@@ -99,9 +99,9 @@ TEST_F(Load, SacksWaitLongerOnlyAtTheHighestRatesAndNotOnTopOfALongLinger) {
 }
 
 TEST_F(Load, OutputLingersWhileInputIsBehindButNotUntilAPeerTimesOut) {
-  host_.requests_wait = 10ms;
+  host_.requests_wait = 20ms;
   Run(1s);
-  EXPECT_NEAR(Milliseconds(pace_.linger), 12, 1);
+  EXPECT_NEAR(Milliseconds(pace_.linger), 15, 1);
   host_.requests_wait = 10s;
   Run(100ms);
   EXPECT_EQ(pace_.linger, 45ms);
@@ -162,7 +162,7 @@ TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
 }
 
 TEST_F(Load, ApplicationsWaitBeforePeersDo) {
-  host_.packets_wait = 5ms;
+  host_.packets_wait = 10ms;
   policy_.OnRequestsRead(kKiB);
   Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadInTurn);

@@ -9,6 +9,9 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 
 - [where-the-time-goes](where-the-time-goes.md): The limit at ten pairs' load, and the phases of a power cut.
 - [rings-behind-the-firewall](rings-behind-the-firewall.md): The peers' packets arrive in shared memory, after the host's firewall.
+- [standby-fork](standby-fork.md): Snapshots in shards, and the standby's forks.
+- [gathering-syncs](gathering-syncs.md): Small batches share a sync.
+- [takeover-at-the-peak](takeover-at-the-peak.md): A takeover and a rejoin at the highest load.
 - [shard-by-tag](shard-by-tag.md): A packet's tag names its shard.
 - [sctp-work-per-message](sctp-work-per-message.md): What a shard no longer waits for.
 - [standby-fork](standby-fork.md): The standby applies batches in shards.

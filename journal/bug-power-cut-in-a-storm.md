@@ -6,4 +6,4 @@ Found by a sweep of fresh seeds: `hitless-sim --class storms --seed 2707097556`.
 
 **Cause.** Not traced.
 
-**Test.** The changes of 3.0.0 have redrawn that seed, and have mended nothing here. A search of some hundred seeds found no other timeout. It found seed 1611, in which a crash in a storm stalls a message for 3,040 ms, and `sim.known_bug_takeover_in_a_storm` pins that. Whether the two have one cause is not known.
+**Test.** The changes of 3.0.0 have redrawn that seed, and have mended nothing here. A search of some hundred seeds found no other timeout. It found seed 1611, in which a crash in a storm stalls a message for 3,040 ms, and a test pinned that. Since [the takeover was shortened](takeover-at-the-peak.md), the worst stall of 480 seeds is 1.3 s, and the test has gone. That does not show that the bug has. Whether the two have one cause is not known.

@@ -83,3 +83,12 @@ The rule now reads the wire: a message is excused only if no SACK covered it. So
 | the mutant `message-overtakes-a-notice-in-its-frames` | Gone with the two lists of frames. `notice-goes-to-the-first-worker-too` is new. |
 | the fixture `interrupt` of `test_interruptions.py` raises in `from_native` | It raises in `all_from_native`, at the same moment. |
 | `LoanTest` reads `Send` frames of consecutive numbers | They skip a number, since the reader would otherwise gather them into one. |
+
+## The standby's forks and the takeover (not yet checked by another)
+
+| before | now |
+| --- | --- |
+| `sim.known_bug_takeover_in_a_storm` | Gone: neither its seed nor 480 others stall for over 1.3 s. The row of the known issues stays. |
+| `Pacer.LetsOnlyImagesKeepPaceWithAHeavyLog` | Gone with that rule. |
+| `Snapshots.*` and the hostile peers refer every association that lacks its image | They restate it in the fork, as the node does. |
+| `Overheard.*` call `Tail::Sift(time)` | They call its three steps. |

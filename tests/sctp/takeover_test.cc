@@ -174,6 +174,14 @@ TEST_F(Takeover, SweepIsPacedAndBeginsWithTheBusy) {
   EXPECT_EQ(gateway.sent.size(), 1000u);
 }
 
+TEST_F(Takeover, SweepKeepsItsPaceThroughLongTurns) {
+  for (peer.port = 1; peer.port <= 1000; ++peer.port) Connect();
+  TakeOver();
+  gateway.engine().Flush(gateway.now() + 4ms, 0s);
+  gateway.Flush();
+  EXPECT_EQ(gateway.sent.size(), 5 * 128u);
+}
+
 TEST_F(Takeover, QuietAssociationsTooAreSweptByTheirLatestTraffic) {
   for (peer.port = 1; peer.port <= 6000; ++peer.port) Connect();
   gateway.Send(inbox().ups[1500].id, Text("x"));

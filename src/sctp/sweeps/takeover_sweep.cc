@@ -9,6 +9,7 @@ constexpr size_t kDoubtfulPerStep = 256;
 constexpr size_t kBusyPerStep = 128;
 constexpr size_t kQuietPerStep = 64;
 constexpr Duration kStep = 1ms;
+constexpr size_t kMostStepsAtOnce = 6;
 
 // The full pace takes most of what a machine can send. If no peer is waiting for the sweep, the messages that have
 // piled up go first, and the sweep then takes only what traffic can spare.
@@ -41,6 +42,8 @@ void TakeoverSweep::ListLatest(size_t count) {
 
 Instant TakeoverSweep::Step() {
   if (next_step_ > context_.now) return next_step_;
+  // The turns of a takeover under load take several steps' time.
+  const size_t steps = std::min<size_t>(1 + (context_.now - next_step_) / kStep, kMostStepsAtOnce);
   next_step_ = context_.now + kStep;
   if (round_ == Round::kNone) Begin();
   if (round_ == Round::kBusy) VisitDoubtful();
@@ -51,17 +54,15 @@ Instant TakeoverSweep::Step() {
     round_ = has_more ? Round::kRecent : Round::kRest;
     if (has_more) ListLatest(kMostListed);
   }
-  // The announcements of the quiet must not hold up the associations that have traffic.
-  const size_t quiet = yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep;
+  // The announcements of the quiet must not hold up the associations that have traffic. Their own DATA is traffic too.
+  const size_t idle = yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep;
+  const size_t busy = yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep;
   if (round_ == Round::kBusy) {
-    VisitListed(yields    ? kBesideBacklogPerStep
-                : hurries ? kBusyPerStep
-                          : kUnhurriedPerStep,
-                Association::Wakening::kSweptAsBusy);
+    VisitListed(steps * busy, 1, Association::Wakening::kSweptAsBusy);
   } else if (round_ == Round::kRecent) {
-    VisitListed(quiet, Association::Wakening::kSweptAsQuiet);
+    VisitListed(steps * kQuietPerStep, kQuietPerStep / idle, Association::Wakening::kSweptAsQuiet);
   } else {
-    VisitQuiet(quiet);
+    VisitQuiet(steps * idle);
   }
   return next_step_;
 }
@@ -76,12 +77,12 @@ void TakeoverSweep::VisitDoubtful() {
 }
 
 // One that traffic has woken meanwhile has spoken already.
-void TakeoverSweep::VisitListed(size_t most, Association::Wakening wakening) {
+void TakeoverSweep::VisitListed(size_t most, size_t weight_of_idle, Association::Wakening wakening) {
   for (size_t visits = 0; visits < most && listed_visited_ < latest_first_.size(); ++listed_visited_) {
     const Tcb* const tcb = context_.store.table().Find(latest_first_[listed_visited_]);
     if (!tcb || association_table_.Find(tcb->id)) continue;
+    visits += tcb->outbound.all_acknowledged() ? weight_of_idle : 1;
     Visit(*tcb, wakening);
-    ++visits;
   }
 }
 

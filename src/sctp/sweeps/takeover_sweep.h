@@ -21,7 +21,8 @@ class TakeoverSweep {
   void Begin();
   void VisitDoubtful();
   void ListLatest(size_t count);
-  void VisitListed(size_t most, Association::Wakening wakening);
+  // One that has nothing to send counts for so many.
+  void VisitListed(size_t most, size_t weight_of_idle, Association::Wakening wakening);
   void VisitQuiet(size_t most);
   void Visit(const Tcb& tcb, Association::Wakening wakening);
 

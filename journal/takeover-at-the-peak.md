@@ -1,0 +1,54 @@
+# A takeover and a rejoin at the highest load
+
+**Decision.** A returning mate gets its address only once it has the snapshot. The takeover's sweep goes by the latest traffic for up to 32,768 associations, and keeps its pace through long turns.
+A system call that may have outlasted the lease is repeated. The worst wait of a power cut is then set by two of the peer's timeouts, about 240 ms.
+
+The drills are `tools/speed.py ten=N,cut` with 20,000 associations and six cores a gateway, on a machine that was compiling meanwhile. Each figure is one run.
+Both WALs were in memory, because that machine's one disk takes only 400 to 550 MB/s, and stalled for 200 ms beside the builds. `tools/timeline.py --step 10` shows the rows.
+
+## Where the time goes
+
+At 500,000 messages a second, in ms from the cut:
+
+| until | what happens |
+| --- | --- |
+| 21 | The silence, and the swap. |
+| 28 | The first turn, of 3.5 ms, and the first sync. The first DATA leaves. |
+| 60 | The applications resend. Turns take 3 to 8 ms, since each association is built when it is first needed. |
+| 180 | The successor sends as fast as it can, 400,000 to 580,000 packets a second against 320,000. The outbound backlog ends. |
+| 245 | The last peers resend what they lost in the silence. |
+
+The last row is the floor. A quiet peer's timer restarts at each SACK that acknowledges something new. If our first comes just before its timeout of 120 ms, the chunk that it has lost waits for a second one.
+
+## What we found
+
+| what showed | cause | change |
+| --- | --- | --- |
+| In a rejoin at 400,000 a second the peers resent 20,000 chunks, and the median wait was 140 ms for 150 ms. The worst, 470 ms, was twice that of the cut. | The mate had its address as soon as it was linked. Without the images it took every packet for a stranger's. | It waits for the snapshot. A rejoin at 500,000 then had 91 resent chunks and a p99 of 15 ms. |
+| Some 30 outbound messages of one or two peers were never on the wire, and waited up to 750 ms for our timeout. | Inferred from their coming in one burst for one peer, as a `sendmmsg` has them: the lease lapsed during the call, and the fence dropped them without an error. | The call is repeated if the lease had run out by its end. |
+| A few quiet associations had nothing outbound until 0.8 to 1.0 s. | By reading: the 4,096 that were swept first are 7 ms of this load, and the others went by id. A node that was behind took 8 in each *turn*, and not in each millisecond. | The order and the pace above. One with DATA to send goes at the full pace, even while the node is behind. |
+| 25,000 more lone SACKs than usual in the first 300 ms | Each association repeated its first SACK after 80 ms. | Not if its peer's DATA has come meanwhile. We did not measure that by itself. |
+
+We first lent the address only to a standby that was in sync. In one simulated storm on a thin link, of 160, the mate then never was admitted: it stayed just too far behind for 90 s.
+A mate that relays the peers' packets seems to slow them enough. So an overloaded link may keep a mate out whose address no peer uses. We did not look further.
+
+## The bytes
+
+A message of 249 bytes puts about 400 in the WAL at 300,000 a second, before the sectors' stamps add 4%.
+
+| | bytes a message |
+| --- | --- |
+| the heads of `MessageReceived` and `SendQueued` | 36 |
+| `HorizonMoved` and `SendsAcknowledged` | 17 |
+| commits, nearly all of it the drill's own checkpoints | 56 |
+| snapshots and signposts, or a third of that once the slack is fourfold | 50 |
+
+Variable-length integers in those four facts would save 27 bytes, or 7% (computed). That needs a second encoding of each for as long as an earlier release can pair, so we left it.
+
+## What stands in the way
+
+- **Sending.** A successor needs half as many packets again as in the steady state for 200 ms. At a load that fills the cores it cannot catch up.
+- **The successor begins with the pace of an idle node,** and reaches that of a heavy load after 40 to 65 ms. It could inherit the rate of the log.
+- **Any other loss of outbound DATA** on a quiet association costs our timeout, which is 300 ms at least, and was 700 ms on a node that was behind.
+- **The manifest's sync is still on the commit path,** once in 4 MiB. To write it beside the file's first sync would let a power cut invent a loss, and to write it later leaves a loss untold: see [wal-manifest](wal-manifest.md).
+  One way out is to name the next file of the stock in each file's last parity, so that a full file is the evidence for its successor.

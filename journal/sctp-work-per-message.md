@@ -29,7 +29,8 @@ The shard asked for the lines of 32 associations at once, and then worked on the
 which took that function from 105 ns to 42. With these two and [the pages of streams](streams-in-use.md), the primary went from 3,073 and 2,859 ns to 2,179 and 2,241. They were not timed apart, and the machine was busy, so a third of that may be noise.
 
 **It hid less than we had hoped.** The functions that prefetch still take 5% of the pool's time in the whole gateway. In `pair_speed` most of their samples lie on the first line of each object, which is a miss of the TLB.
-There `thp:always` takes the primary from 2,215 ns to 1,586. In a drill only 32 of the gateway's 113 MB were in huge pages, and 56 a second earlier, so something splits them again. We suspect the allocator's purges.
+There `thp:always` takes the primary from 2,215 ns to 1,586. In a drill only 32 of the gateway's 113 MB were in huge pages, and 56 a second earlier, so something had split them again.
+We suspected the allocator's purges. But at a lower load about 60% stayed in huge pages, with or without `dirty_decay_ms:-1`, so that is not shown. Which pages hold the associations is not known.
 
 ## Packets for each message
 

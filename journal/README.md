@@ -14,6 +14,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [takeover-at-the-peak](takeover-at-the-peak.md): A takeover and a rejoin at the highest load.
 - [shard-by-tag](shard-by-tag.md): A packet's tag names its shard.
 - [sctp-work-per-message](sctp-work-per-message.md): What a shard no longer waits for.
+- [streams-in-use](streams-in-use.md): Sequence numbers only for the streams in use.
 - [standby-fork](standby-fork.md): The standby applies batches in shards.
 - [gathering-syncs](gathering-syncs.md): Small batches share a sync.
 - [proxy](proxy.md): A pool of backends in place of an application.

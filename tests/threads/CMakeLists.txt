@@ -9,7 +9,7 @@ endif()
 
 set(source ${PROJECT_SOURCE_DIR}/src)
 file(GLOB_RECURSE shared CONFIGURE_DEPENDS ${source}/base/*.cc ${source}/transport/*.cc ${source}/spool/*.cc
-     ${source}/host/*.cc ${source}/sctp/*.cc ${source}/node/*.cc)
+     ${source}/host/*.cc ${source}/sctp/*.cc ${source}/mailbox/*.cc ${source}/node/*.cc)
 list(FILTER shared EXCLUDE REGEX "/host/(config/|spare/|version\\.cc)")
 add_library(raced OBJECT ${shared})
 target_link_libraries(raced PUBLIC hitless_host PRIVATE $<TARGET_PROPERTY:hitless_host,LINK_LIBRARIES>)

@@ -112,5 +112,19 @@ TEST_F(DeferringAndPlain, AreEqualAfterEachForkAndOnceCommitsAreUndone) {
   EXPECT_TRUE(deferring.mailboxes == plain.mailboxes);
 }
 
+// The next commit of the same turn asks, and would otherwise leave a checkpoint that nothing ever removes.
+TEST_F(DeferringAndPlain, CheckpointGoesAtOnceWithItsAssociationsDown) {
+  const Mailbox& mailbox = *deferring.mailboxes.Find("app");
+  deferring.Record(Committed{.application = "app", .selection = {.checkpoints = {{ids[0], AsBytes("state")}}}});
+  deferring.Close(ids[0]);
+  Fork(0);
+  ASSERT_TRUE(mailbox.checkpoints().contains(ids[0]));
+  const DeliveryNumber last = mailbox.position().last;
+  deferring.Record(Offered{"app", last});
+  deferring.Record(Committed{.application = "app", .through = last, .selection = {.checkpoints = {{ids[0], {}}}}});
+  EXPECT_FALSE(mailbox.checkpoints().contains(ids[0]));
+  Fork(0);
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

@@ -18,7 +18,7 @@ uint8_t SeatOf(const Received& message, uint32_t seats) { return seats > 1 ? mes
 
 // The payloads have left the cache by now.
 Run::~Run() {
-  for (size_t place = 0; place < places_; ++place) deliveries_[place].PrefetchCount();
+  for (const Delivery& delivery : deliveries_) delivery.PrefetchCount();
 }
 
 void Run::Put(size_t place, Delivery&& delivery) {
@@ -36,7 +36,7 @@ void Run::Put(size_t place, Delivery&& delivery) {
 Marks Run::MessagesOf(Share share, size_t first, size_t count) {
   if (seats_ != share.seats) {
     seats_ = share.seats;
-    for (size_t place = 0; place < places_; ++place) {
+    for (size_t place = 0; place < places(); ++place) {
       if (const Received* const message = deliveries_[place].received()) seat_of_[place] = SeatOf(*message, seats_);
     }
   }

@@ -34,11 +34,10 @@ class Run {
   // freed.
   static constexpr size_t kMostBytes = 24 * kKiB;
 
-  Run(size_t places, Maker made_by, uint32_t seats)
-      : maker(made_by), seats_(seats), places_(places), deliveries_(new Delivery[places]) {}
+  Run(size_t places, Maker made_by, uint32_t seats) : maker(made_by), seats_(seats), deliveries_(places) {}
   ~Run();
 
-  size_t places() const { return places_; }
+  size_t places() const { return deliveries_.size(); }
   const Delivery& operator[](size_t place) const { return deliveries_[place]; }
   void Put(size_t place, Delivery&& delivery);
   Delivery Take(size_t place) { return std::move(deliveries_[place]); }  // one that has not been offered
@@ -51,9 +50,8 @@ class Run {
   Maker maker;
 
  private:
-  uint32_t seats_;  // that `seat_of_` is for
-  size_t places_;
-  std::unique_ptr<Delivery[]> deliveries_;
+  uint32_t seats_;                    // that `seat_of_` is for
+  std::vector<Delivery> deliveries_;  // Its size never changes.
   Marks notices_ = 0;
   std::array<uint8_t, kMostPlaces> seat_of_{};
   std::array<uint32_t, kMostPlaces> frame_sizes_{};

@@ -115,6 +115,7 @@ TEST_F(DeferringAndPlain, AreEqualAfterEachForkAndOnceCommitsAreUndone) {
 // The next commit of the same turn asks, and would otherwise leave a checkpoint that nothing ever removes.
 TEST_F(DeferringAndPlain, CheckpointGoesAtOnceWithItsAssociationsDown) {
   const Mailbox& mailbox = *deferring.mailboxes.Find("app");
+  deferring.may_miscount = true;  // until each fork has made the refunds
   deferring.Record(Committed{.application = "app", .selection = {.checkpoints = {{ids[0], AsBytes("state")}}}});
   deferring.Close(ids[0]);
   Fork(0);
@@ -124,6 +125,7 @@ TEST_F(DeferringAndPlain, CheckpointGoesAtOnceWithItsAssociationsDown) {
   deferring.Record(Committed{.application = "app", .through = last, .selection = {.checkpoints = {{ids[0], {}}}}});
   EXPECT_FALSE(mailbox.checkpoints().contains(ids[0]));
   Fork(0);
+  EXPECT_FALSE(deferring.mailboxes.RecountIfWrong());
 }
 
 }  // namespace

@@ -140,17 +140,17 @@ TEST_F(TablesAndANewcomer, OthersWorkOnWhileTheirNewPartsAreSent) {
 
 TEST_F(TablesAndANewcomer, EntryThatItsWorkerDeletesMeanwhileDoesNotReachTheNext) {
   AssociationId moving = firsts;
-  while (moving.value % 6 != 2) moving = a().replica->Open();  // from the first seat to the third
+  while (moving.value % 6 != 3) moving = a().replica->Open();  // to the first seat, whose part is sent first
   Settle();
-  ASSERT_TRUE(first.Commit(Put(moving, "gone", "soon")));
-  ASSERT_TRUE(first.Commit(Put(moving, "stays", "here")));
+  ASSERT_TRUE(second.Commit(Put(moving, "gone", "soon")));
+  ASSERT_TRUE(second.Commit(Put(moving, "stays", "here")));
   Join([&](int step) {
     if (step != 40) return;
     ASSERT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 2);
-    ASSERT_TRUE(first.Commit(Delete(moving, "gone")));
+    ASSERT_TRUE(second.Commit(Delete(moving, "gone")));
   });
-  EXPECT_TRUE(third.copy.contains({moving.value, "stays"}));
-  EXPECT_FALSE(third.copy.contains({moving.value, "gone"}));
+  EXPECT_TRUE(first.copy.contains({moving.value, "stays"}));
+  EXPECT_FALSE(first.copy.contains({moving.value, "gone"}));
 }
 
 TEST_F(Tables, WorkerThatHasMissedAForgottenDeletionIsGivenItsPartAnew) {

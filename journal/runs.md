@@ -66,7 +66,7 @@ Of 8.3 µs on the primary, the kernel had 2.6, SCTP 1.8, copying 0.56, TLS 0.47,
 | --- | --- |
 | A send was copied into its frame's buffer, and from there into a payload, by the reader. | The shard now makes the payload, so that the log and the packet are copied from its own cache. The number of copies is the same: the buffer, the payload, the log, the packet. Together they are under 0.1 µs. Most copying is in the streams and the link. |
 | Plain sends came one frame at a time. | The reader gathers up to 256 into one request. |
-| The libraries wrote 20,000 times a second, for 0.55 µs a message. | A busy gateway asked them to gather for 1 ms (the commit "Split the mailbox's server"). TLS and TCP took 7.0% of the primary with that and 7.0 to 7.9% without, in two runs each, and the library's thread took a third more. It was removed. |
+| The libraries wrote 20,000 times a second, for 0.55 µs a message. | A busy gateway asked them to gather for 1 ms (fb330959). TLS and TCP took 7.0% of the primary with that and 7.0 to 7.9% without, in two runs each, and the library's thread took a third more. It was removed. |
 | Larger thread caches in jemalloc (`tcache_max` of 128 KB, 64 slots), since most of its time goes to buffers above 14 KB | Nothing: 3.4% of the primary before and after, and 35 MB more. Those buffers are freed by another thread than made them. |
 | Shorter facts: 32-bit ids, implied TSNs, a bitmap for the consumed numbers | Not built. It would save about 36 of 345 bytes a message, or by estimate 0.15 µs, and salvage and signposts would have to read both forms. |
 
@@ -84,10 +84,29 @@ Python read each field through `ctypes`, and built a structure for each send. It
 
 With 20,000 associations the C++ library takes about 1 µs a message, half of it for four cold lines: the ledger's, the unconfirmed sends', the names' and the last checkpoint's. Four workers then use 30% of a core each at 400,000 messages/s, so the peers limit the rig first.
 
+## A backlog
+
+One million messages of 250 bytes, on four busy cores, one run each.
+
+| | 2.0.1 | now |
+| --- | --- | --- |
+| the gateway's memory, MB | 420 | 464, of which 8 went when the runs' arrays came to fit their size class |
+| until the standby is back, with its disk and without, s | 2.3, 1.7 | 1.7, 1.3 |
+| `mailbox export --waiting`: its memory in MB, and its time in s | 450, 31 | 23, 35 |
+
+By calculation a delivery now takes 55 bytes beside its payload, and took 48. We did not trace the rest of the difference.
+
 ## How we know that nothing changed
 
 With runs alone, 24 seeds of the simulator's class `workers` had the same digest as before. The class `rejoin` had another, which we put down to a backlog's frames being cut into other pieces, and did not trace.
 `DeferringAndPlain` compares a replica that defers with one that replays the same log plainly, and the simulator compares its copies under `--shards`.
+
+ThreadSanitizer now compiles the mailbox too. It reported nothing in its drill, nor in one with three workers and five times the load. That one overloaded the unoptimised gateways for 15 s, and five associations were aborted.
+
+## What stands in the way
+
+At 500,000 messages/s no function of the mailbox has over 0.5% of the primary. The largest leads are the shorter facts, the payloads' checksums (43 ns each, three for a message), and the standby's decoding of each commit's checkpoints on its loop.
+We have no alternating runs of this change by itself.
 
 ## Wrong guesses
 

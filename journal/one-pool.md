@@ -54,3 +54,45 @@ At 400,000 messages/s the streams took 72% of a core on the primary, of 415% in 
 | decoding requests, and writing deliveries | 14 |
 
 A record layer of our own would save about 15, or 4% of the whole. It was not built, because it would take key updates and alerts from a well-kept library.
+
+## At saturation
+
+These are single runs of `ten-pairs` with cards on a shared Xeon, without whole-program optimisation, and only those in which the hypervisor took under 3%. Times are milliseconds in each second, on the primary's six cores.
+
+| offered, thousands/s | forks | in the fork | of that, waiting at the join | tasks | jobs | sleeps | p50, ms | µs a message |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 400 | 615 | 291 | 53 | 1,144 | 1,710 | 4,900 | 10.5 | 9.2 |
+| 500 | 608 | 289 | 57 | 1,209 | 1,699 | 4,900 | 10.7 | 7.9 |
+| 600 | 582 | 394 | 81 | 1,480 | 2,128 | 3,100 | 15.5 | 7.9 |
+| 900, of which it carried about 830 | 384 | 533 | 132 | 2,101 | 2,418 | 1,200 | overloaded | 6.0 |
+
+The limit is the critical path, which is the loop's own work and the fork. In the last row that is about 400 + 533, and a fork with no tail would take 350. So the next steps are these.
+
+- **The tail of the fork.** With six shards the loop waited at the join for 183 of 571 ms, and with twelve for 81 of 363, both while 15% was stolen. More shards than sixteen, or the longest first, were not tried.
+- **The loop's own work** was 43% of a core at 400,000/s, or 1.07 µs a message. Half of that grows with the load: requests 9, the join 4, the log 5 and deliveries 3. The rest is the checks, the heartbeats and 1,800 turns.
+- **A stolen core stops the fork.** While the hypervisor took 15%, the same pair carried only 420,000 to 440,000.
+
+Most of the wait below saturation is the commit, at 3.5 to 6 ms, and the 3.5 ms for which output lingers. Input waited under 0.5 ms. The p99 followed the disk, which others shared.
+The wait for the pool was first taken from each reader's last read, so the socket of heartbeats, which is read every 3 ms, always added 1.7 ms. It is now the lateness of the job.
+
+## The idle pair
+
+With 2,000 associations and 16 workers, the primary took 21% of a core, and with 40 workers 29%. An idle worker now pings 40 times a second and not 100.
+On another machine two runs with 16 then took 12% and, under the profiler, 18%. Four with 40 took 14 to 17%. Without workers it is 9%, as before. The target of 7% is missed.
+
+Each wake-up runs cold code, and costs 150 to 200 µs where a warm turn costs 25. This is the run under the profiler, in percent of a core:
+
+| | |
+| --- | --- |
+| sending and reading heartbeats, and the threads that repeat them | 4.0 |
+| probes, and the walks of the checks | 2.7 |
+| pings and `Role`s | 2.6 |
+| sleeping and waking | 1.1 |
+| the rest of 800 turns, of which no part is above 1 | 7 |
+
+A turn is not needed for a ping or a heartbeat that says nothing new. To skip those would save about 4, and leave 8 to 10. Less than that needs fewer heartbeats than one in 4 ms, which the takeover's time rests on.
+
+## Hangs and neighbours
+
+A worker that stays in one step for 200 ms is a hang. So is a call that no worker answers for that long, though the loop does their jobs meanwhile.
+The rig's `threads` then found that a standby which stands still went on saying `protected`. That was possible before, but its packet threads were seldom woken. It now gives no status, like a loop that hangs.

@@ -47,12 +47,12 @@ void Pool::Job::Wake() {
 bool Pool::Job::Stop() {
   const Lock lock(pool_.mutex_);
   is_stopped_ = true;
-  return !is_running_;
+  return running_since_ == kNever;
 }
 
 Duration Pool::Job::Lateness(Instant now) const {
   const Lock lock(pool_.mutex_);
-  return now - std::min(due_, now);
+  return now - std::min({due_, running_since_, now});
 }
 
 Instant Pool::TickAfter(Instant moment) { return moment + kTick - moment.time_since_epoch() % kTick; }
@@ -204,13 +204,13 @@ Instant Pool::NextDue() const {
 // A job that has more to do goes behind the others.
 void Pool::RunStep(Job& job, Lock& lock) {
   job.behind_since_ = std::min(job.behind_since_, std::exchange(job.due_, kNever));
-  job.is_running_ = true;
+  job.running_since_ = Now();
   const bool works_alone =
       std::ranges::all_of(workers_, [](const Worker& worker) { return worker.looks_at == kNever; });
-  UnlockAndWake(lock, works_alone ? 0 : CallForJobs(Now()));
+  UnlockAndWake(lock, works_alone ? 0 : CallForJobs(job.running_since_));
   const Instant next = job.step_(), now = Now();
   lock.lock();
-  job.is_running_ = false;
+  job.running_since_ = kNever;
   job.due_ = std::min(job.due_, std::max(next, now));
   if (next > now) job.behind_since_ = kNever;
 }

@@ -43,13 +43,13 @@ class Pool {
     // No step begins after this. Returns false while one is still under way.
     bool Stop();
     bool is_stopped() const { return is_stopped_; }
-    // How long it has been due.
+    // How long it has been due, or in one step.
     Duration Lateness(Instant now) const;
 
    private:
     friend class Pool;
 
-    bool is_free() const { return !is_running_ && !is_stopped_ && due_ != kNever; }
+    bool is_free() const { return running_since_ == kNever && !is_stopped_ && due_ != kNever; }
     Instant deadline() const { return due_ + patience_; }
 
     Pool& pool_;
@@ -58,7 +58,7 @@ class Pool {
     // These are under the pool's lock.
     Instant due_ = kNever;
     Instant behind_since_ = kNever;  // Each step since then has left more to do.
-    bool is_running_ = false;
+    Instant running_since_ = kNever;
     bool is_stopped_ = false;
   };
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "host/loop/event_loop.h"
+#include "host/loop/pool.h"
 #include "host/packets/packet_source.h"
 #include "sctp/types/sorted_packets.h"
 
@@ -20,20 +21,19 @@ class Intake {
   enum class Mode : uint8_t {
     kWatched,    // A packet wakes the loop.
     kPolled,     // It waits for a turn that the loop makes anyway, which comes with each heartbeat to the mate.
-    kOffloaded,  // The packet threads read it.
+    kOffloaded,  // The pool reads it.
   };
 
   // Unless it is watched, an empty socket is read again only after `between_reads`. The references must outlive it.
-  Intake(PacketSource source, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
+  Intake(PacketSource source, Duration between_reads, Pool& pool, EventLoop& loop, ReceiveSpace& space,
          const BatchHandler& handler);
 
+  // Call it in every turn.
   void SetMode(Mode mode);
   void Poll(Instant now);
-  // For any other thread. Returns whether more may be waiting.
-  bool ReadForLoop(ReceiveSpace& space);
 
-  // When another thread last looked at the socket; kNever unless that is their task.
-  Instant helper_read_at() const { return mode_ == Mode::kOffloaded ? helper_read_at_.load() : kNever; }
+  // How long the pool has been due to read it.
+  Duration WaitForPool(Instant now) const { return reader_ ? reader_->Lateness(now) : 0s; }
   // How long ago the oldest packet arrived that the loop had no time for.
   Duration wait(Instant now) const { return now - std::min(left_since_, now); }
 
@@ -45,10 +45,12 @@ class Intake {
 
   void ReadSocket();
   void ReadBatches();
+  Instant ReadForLoop();
   void HandOver(std::span<const sctp::Datagram> datagrams);
 
   const PacketSource source_;
   const Duration between_reads_;
+  Pool& pool_;
   EventLoop& loop_;
   ReceiveSpace& space_;
   const BatchHandler& handler_;
@@ -56,15 +58,13 @@ class Intake {
   std::optional<Watch> socket_watch_;
   Instant polled_at_ = kLongAgo;
   Instant left_since_ = kNever;
-  std::vector<Batch> arrived_;
   std::deque<Batch> taken_;
 
-  alignas(kCacheLine) std::atomic<bool> claimed_ = false;  // Some thread is reading the socket.
-  std::atomic<Instant> behind_since_ = kNever;             // Nobody has read the socket to its end since then.
-  std::atomic<Instant> helper_read_at_ = kLongAgo;
+  alignas(kCacheLine) Mutex mutex_;
+  std::vector<Batch> arrived_;
   std::atomic<size_t> unread_bytes_ = 0;  // the memory of the batches that the loop has yet to take
-  Channel<Batch> batches_;
-  Watch batches_watch_;
+  Watch bell_;
+  std::optional<Pool::Job> reader_;  // While there is one, the loop leaves the socket alone.
 };
 
 }  // namespace hitless::host

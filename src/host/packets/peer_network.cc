@@ -13,8 +13,6 @@ namespace {
 // A read of a socket that was empty a moment ago would bring the loop a batch of one or two.
 constexpr Duration kBetweenReads = 100us;
 constexpr Duration kBetweenReadsOfHeartbeats = 3ms;
-constexpr Duration kPatienceOfReading = 100us;
-constexpr int kReadsInStep = 4;
 
 // Raw sockets need a privilege, so they are opened only if they are wanted.
 bool UsesBareIp(const sctp::Config& config) {
@@ -98,13 +96,9 @@ void PeerNetwork::ReadFrom(PacketSource source, PacketQueue queue, const PeerSoc
     return;
   }
   const Duration between_reads = queue == PacketQueue::kHeartbeats ? kBetweenReadsOfHeartbeats : kBetweenReads;
-  Intake& intake =
-      *intakes_.emplace_back(std::make_unique<Intake>(std::move(source), between_reads, loop_, space_, handler_));
+  Intake& intake = *intakes_.emplace_back(
+      std::make_unique<Intake>(std::move(source), between_reads, pool_, loop_, space_, handler_));
   if (queue == PacketQueue::kHeartbeats) heartbeat_intakes_.push_back(&intake);
-  readers_
-      .emplace_back(pool_, kPatienceOfReading,
-                    [this, &intake, between_reads] { return ReadForLoop(intake, between_reads); })
-      .Wake();
 }
 
 void PeerNetwork::ReceiveHandshakes(const PacketSource& source, PacketQueue queue, const PeerSocket* with_errors) {
@@ -178,21 +172,11 @@ void PeerNetwork::SetPace(const node::Pace& pace, bool heartbeats_may_wait) {
     const bool may_wait = heartbeats_may_wait && std::ranges::count(heartbeat_intakes_, intake.get()) > 0;
     intake->SetMode(offloads ? kOffloaded : may_wait ? kPolled : kWatched);
   }
-  if (offloads_ != offloads && !offloads_.exchange(offloads)) std::ranges::for_each(readers_, &Pool::Job::Wake);
 }
 
 void PeerNetwork::PollHeartbeats() {
   const Instant now = Now();
   for (Intake* const intake : heartbeat_intakes_) intake->Poll(now);
-}
-
-Instant PeerNetwork::ReadForLoop(Intake& intake, Duration between_reads) {
-  thread_local ReceiveSpace space;
-  if (!offloads_) return kNever;
-  for (int reads = 0; reads < kReadsInStep; ++reads) {
-    if (!intake.ReadForLoop(space)) return Pool::TickAfter(Now() + between_reads);
-  }
-  return kLongAgo;
 }
 
 void PeerNetwork::WatchBacklog(Instant now) {
@@ -208,10 +192,10 @@ Duration PeerNetwork::Behind(Instant now) const {
   return longest;
 }
 
-Instant PeerNetwork::OldestHelperRead() const {
-  Instant oldest = kNever;
-  for (const auto& intake : intakes_) oldest = std::min(oldest, intake->helper_read_at());
-  return oldest;
+Duration PeerNetwork::WaitForThreads(Instant now) const {
+  Duration longest = now - std::min(marked_at_, now);
+  for (const auto& intake : intakes_) longest = std::max(longest, intake->WaitForPool(now));
+  return longest;
 }
 
 const PeerSocket* PeerNetwork::Find(const IpAddress& local, sctp::Transport transport) const {

@@ -34,8 +34,8 @@ class PeerNetwork {
   void PollHeartbeats();
   // Call it every turn.
   void WatchBacklog(Instant now);
-  // How long packets have waited to be sent, or a socket for its helper thread, as when that gets no core.
-  Duration WaitForThreads(Instant now) const { return now - std::min({marked_at_, OldestHelperRead(), now}); }
+  // How long packets have waited to be sent, or a socket for the pool, as when that gets no core.
+  Duration WaitForThreads(Instant now) const;
   // How long the packets of established associations wait for the loop.
   Duration Behind(Instant now) const;
 
@@ -51,8 +51,6 @@ class PeerNetwork {
     uint16_t mtu = 0;
   };
 
-  Instant ReadForLoop(Intake& intake, Duration between_reads);
-  Instant OldestHelperRead() const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port, int vrf);
   void LoadRings();
@@ -82,10 +80,7 @@ class PeerNetwork {
   uint32_t last_fragmented_ = static_cast<uint32_t>(RandomNumber());  // its IP identification
   uint64_t marked_ = 0;                                               // so many packets had been queued
   Instant marked_at_;
-  std::atomic<bool> offloads_ = false;
-  // These are last, since their jobs use the rest.
-  std::deque<Pool::Job> readers_;  // one for each intake
-  PacketSender sender_;
+  PacketSender sender_;  // last, since its jobs use the rest
 };
 
 }  // namespace hitless::host

@@ -1,7 +1,8 @@
 """What one client can carry: client_measurements, through two gateways, to the C++ echo and back. Then what
 the echo costs in each language.
 
-    HITLESS_BIN=build/bin PYTHONPATH=build/lib unshare --net --pid --mount-proc --kill-child /usr/bin/python3 tests/client/measure.py
+    export HITLESS_BIN=build/bin PYTHONPATH=build/lib
+    unshare --net --pid --mount-proc --kill-child /usr/bin/python3 tests/client/measure.py
 """
 
 import os

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/promise.h"
+#include "health/verdict.h"
 #include "host/system/clock.h"
-#include "pair/verdict.h"
 
 namespace hitless::cli {
 namespace {
@@ -86,7 +86,7 @@ std::string Node::Caveats(const Json& failover_methods) const {
   std::vector<std::string> phrases;
   const bool has_census = !failover_methods.is_null();
   if (has_census && failover_methods.at("exposed") != 0)
-    phrases.push_back(pair::Verdict::DescribeExposure(failover_methods.at("exposed")));
+    phrases.push_back(health::Verdict::DescribeExposure(failover_methods.at("exposed")));
   for (const Json& caveat : status.ok() ? status->value("caveats", Json::array()) : Json::array()) {
     if (!has_census || caveat.at("name") != "exposed") phrases.push_back(Text(caveat.at("description")));
   }

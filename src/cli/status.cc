@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cli/pair.h"
-#include "pair/verdict.h"
+#include "health/verdict.h"
 
 namespace hitless::cli {
 namespace {
@@ -195,7 +195,7 @@ void ApplyCensus(Json& status) {
   if (census.is_null() || status.at("verdict") == "unprotected") return;
   Json caveats = Json::array();
   if (census.at("exposed") != 0)
-    caveats.push_back({{"name", "exposed"}, {"description", pair::Verdict::DescribeExposure(census.at("exposed"))}});
+    caveats.push_back({{"name", "exposed"}, {"description", health::Verdict::DescribeExposure(census.at("exposed"))}});
   for (const Json& caveat : status.at("caveats")) {
     if (caveat.at("name") != "exposed") caveats.push_back(caveat);
   }

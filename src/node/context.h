@@ -1,14 +1,11 @@
 #pragma once
 
-#include "flow/policy.h"
+#include "health/context.h"
 #include "node/config.h"
 #include "node/counters.h"
 #include "node/link.h"
 #include "node/load_controller.h"
 #include "node/note_keeper.h"
-#include "node/peer_table.h"
-#include "pair/membership.h"
-#include "pair/steering.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::node {
@@ -22,6 +19,20 @@ struct Context {
   // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
   // answer to a probe that left after the pause.
   bool ReadsWhatWaited() const { return watch.has_just_woken() && peers.proven_at < watch.pause_ended_at(); }
+  health::Context ForHealth() {
+    return {{config.pair, config.sctp, config.digests},
+            watch,
+            mate,
+            arbiter,
+            membership,
+            steering,
+            load,
+            counters.sctp,
+            environment,
+            environment,
+            peers,
+            verdict};
+  }
   size_t disk_size() const { return std::max(config.disk_size, wal_room); }  // It may have been enlarged.
 
   Config config;
@@ -31,8 +42,8 @@ struct Context {
   pair::Mate mate{config.pair, watch, environment.Next(), config.format};
   pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
-  pair::Verdict verdict;  // as of the last turn
-  PeerTable peers{config.pair.side, watch};
+  health::Verdict verdict;  // as of the last turn
+  health::PeerTable peers{config.pair.side, watch};
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.

@@ -136,7 +136,7 @@ void Node::OnWalLost(uint64_t segment) {
 void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {
   context_.watch.Advance(now);
   if (wal()) wal()->OnFailed(segment, why);
-  self_test_.disk().OnWalFailed();
+  disk_trial_.OnWalFailed();
 }
 
 void Node::OnSpoolReport(Instant now, const spool::Report& report) {
@@ -268,10 +268,12 @@ Instant Node::Turn(Instant now, bool gathers) {
   CheckAccounts();
   ShareReceiveMemory();
   Steer();
-  self_test_.disk().Watch(wal());
+  disk_trial_.Watch(wal());
   if (!gathers) {
     queue_ages_.Step(now, replica_->associations.table());
-    self_test_.Step(*replica_, WantsInput(), WantsRequests());
+    self_test_.Step(store(), replica_->mailboxes, WantsInput(), WantsRequests());
+    disk_trial_.Step(store().inbound_bytes() + store().outbound_bytes());
+    self_test_.OnDisk(disk_trial_.fails());
   }
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());

@@ -273,7 +273,7 @@ void Primary::HandOverIfStarved() {
   const pair::NodeStatus& mate = context_.mate.node_status();
   if (!context_.load.ShouldHandOverTo(mate.processor) || mate.in_maintenance) return;
   // Only the standby's flaws count. Starvation gives the primary flaws of its own, as when messages wait.
-  const pair::Verdict& verdict = context_.verdict;
+  const health::Verdict& verdict = context_.verdict;
   if (!verdict.in_sync() || verdict.LackOf(verdict.standby()) != pair::Lack::kNothing) return;
   if (rules().RequestSwitchover()) return;
   if (!context_.load.OnHandingOver(context_.watch.now())) return;

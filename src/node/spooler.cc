@@ -161,7 +161,7 @@ spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
     view.standing = role == pair::Role::kPrimary ? spool::Standing::kPrimary : spool::Standing::kFollower;
     view.living = context_.membership.term().lineage;
   }
-  if (role == pair::Role::kPrimary && context_.verdict.is_protected())
+  if (role == pair::Role::kPrimary && context_.verdict.is_redundant())
     view.whole_copies = {circumstances.replica.epoch, store.first_since_wal().value};
   // A node without a mate may have been displaced, and some other machine be primary.
   const bool may_have_primary = context_.mate.alive() || context_.config.pair.has_spares();

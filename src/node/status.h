@@ -29,7 +29,7 @@ struct Status {
   pair::Reading reading;
   bool is_protected = false;  // the pair would survive the failure of either machine
   std::string why_unprotected;
-  pair::Verdict verdict;                                   // of which those two are a summary
+  health::Verdict verdict;                                 // of which those two are a summary
   std::array<std::optional<std::string>, 2> why_not_stop;  // by Side; from a primary
   std::array<double, 2> probe_loss{};  // by Side: the share of its probes of the peers that are lost here and there
 

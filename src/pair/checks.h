@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
+#include <string>
 
+#include "base/names.h"
 #include "base/time.h"
 
 // The checks on which "protected" rests. Heartbeats carry them by position, so a new one goes at the end.
@@ -169,6 +172,18 @@ class Findings {
 
  private:
   List list_;
+};
+
+// What a primary's heartbeats carry of its health::Verdict.
+struct Judgement {
+  Side primary = Side::kA;
+  std::optional<std::string> why_out_of_sync = "this node has just started";
+  std::array<Findings, 2> findings;  // by Side
+
+  friend bool operator==(const Judgement&, const Judgement&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.primary, self.why_out_of_sync, self.findings[0], self.findings[1]);
+  }
 };
 
 }  // namespace hitless::pair

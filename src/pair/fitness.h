@@ -13,7 +13,7 @@ enum class Reach : uint8_t {
   kUntested,
   kAnswered,
   kNobodyAnswers,  // or there is no peer to ask
-  kCutOff,         // The peers answer the mate, and not this machine. That is a conclusion: see node::PeerTable.
+  kCutOff,         // The peers answer the mate, and not this machine. That is a conclusion: see health::PeerTable.
 };
 
 // What the probes show against one machine.
@@ -50,7 +50,7 @@ struct Fitness {
   bool lacks_disk = false;
   // A bit for each address that an association names and this machine's file lacks. Two may share a bit.
   uint64_t unknown_addresses = 0;
-  bool awaits_confirmations = false;  // see node::Confirmations
+  bool awaits_confirmations = false;  // see health::Confirmations
   bool diverts = false;               // It draws the mate's address for a moment, to try its route.
 
   friend bool operator==(const Fitness&, const Fitness&) = default;

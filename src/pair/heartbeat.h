@@ -11,7 +11,6 @@
 #include "pair/revealed.h"
 #include "pair/samples.h"
 #include "pair/settings.h"
-#include "pair/verdict.h"
 
 namespace hitless::pair {
 
@@ -82,10 +81,10 @@ struct NodeStatus {
   bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
   uint64_t other_store = 0;     // see ArbiterMove
   SpoolsHeld spools;
-  FormatLevel format{};            // the latest that the sender knows; read it with Mate::format
-  Findings findings;               // from a follower, of the checks that a machine makes alone
-  std::optional<Verdict> verdict;  // from a primary
-  std::optional<Vote> vote;        // from a joining node; it holds for `reading`
+  FormatLevel format{};              // the latest that the sender knows; read it with Mate::format
+  Findings findings;                 // from a follower, of the checks that a machine makes alone
+  std::optional<Judgement> verdict;  // from a primary
+  std::optional<Vote> vote;          // from a joining node; it holds for `reading`
   Samples samples;
   bool asks_for_loan = false;  // see Loan
   bool grants_loan = false;

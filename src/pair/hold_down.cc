@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "pair/comparison.h"
+#include "pair/samples.h"
 
 namespace hitless::pair {
 namespace {

@@ -4,8 +4,16 @@
 
 #include <cstdint>
 
+#include "base/time.h"
+
 // What a node has measured with its probes of the peers, and tells its mate. There is no judgement in it.
 namespace hitless::pair {
+
+// A peer that has fallen silent to both machines, or whose last association has ended, may be back at once behind the
+// same broken port. So what counts against a machine is kept for so long after it could last be tested.
+inline constexpr Duration kEvidenceLasts = 10s;
+// A peer that has answered neither machine for so long has not merely lost a probe or two.
+inline constexpr Duration kPeerIsDeadAfter = 1500ms;
 
 // Of one round: a full-size probe, and a small one beside it if the round before has failed. From better to worse.
 enum class Outcome : uint8_t { kAnswered, kOnlySmall, kSilent };
@@ -15,7 +23,7 @@ struct Sample {
   uint16_t way = 0;        // a hash of one of its addresses; zero for any of them
   bool stateless = false;  // A filter may treat such probes otherwise than an association's.
   Outcome outcome = Outcome::kSilent;
-  bool is_walled = false;  // see node::Wall
+  bool is_walled = false;  // see health::Wall
 
   friend bool operator==(const Sample&, const Sample&) = default;
   static void Fields(auto& self, auto&& visit) {

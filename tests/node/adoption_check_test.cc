@@ -51,7 +51,7 @@ class MatesAddress : public testing::TestWithParam<Side> {
   }
   void ExpectFailure() {
     EXPECT_EQ(site_.verdict().FlawNames(),
-              std::vector{pair::Verdict::NameOf(Check::kAdoption, GetParam() == Side::kA)});
+              std::vector{health::Verdict::NameOf(Check::kAdoption, GetParam() == Side::kA)});
     EXPECT_FALSE(site_.verdict().AllowsStopping(Other(GetParam())));
     EXPECT_TRUE(site_.verdict().AllowsStopping(GetParam()));
   }
@@ -65,7 +65,7 @@ INSTANTIATE_TEST_SUITE_P(, MatesAddress, testing::ValuesIn(kSides));
 TEST_P(MatesAddress, IsTriedOnceOnASoundPairThoughMorePeersCome) {
   for (int peer = 0; peer < 5; ++peer) {
     AddPeers(1);
-    EXPECT_FALSE(site_.Ever([&] { return !site_.verdict().is_protected(); }, 3s)) << site_.verdict().WhyUnprotected();
+    EXPECT_FALSE(site_.Ever([&] { return !site_.verdict().is_redundant(); }, 3s)) << site_.verdict().WhyUnprotected();
     EXPECT_EQ(site_.verdict().Word(), "protected");
   }
   EXPECT_EQ(site_.verdict().of(GetParam())[Check::kAdoption].result(), Result::kPassed);
@@ -103,7 +103,7 @@ TEST_P(MatesAddress, OperatorsRequestShowsANewFaultAndItsRepairAtOnce) {
   BreakWayIn();
   site_.pair.AskForTrials(GetParam());
   site_.Run(20ms);
-  EXPECT_FALSE(site_.Ever([&] { return site_.verdict().is_protected(); }, 2s));
+  EXPECT_FALSE(site_.Ever([&] { return site_.verdict().is_redundant(); }, 2s));
   ExpectFailure();
   Mend();
   site_.pair.AskForTrials(GetParam());

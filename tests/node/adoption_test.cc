@@ -20,7 +20,7 @@ class AdoptingPair : public testing::Test {
     site_.is_answered = answers;
     site_.AddPeer(Side::kA);
     site_.Run(3s);
-    ASSERT_TRUE(site_.verdict().is_protected()) << site_.verdict().WhyUnprotected();
+    ASSERT_TRUE(site_.verdict().is_redundant()) << site_.verdict().WhyUnprotected();
   }
   // The standby no longer finds the primary on the segment, whichever of them it is.
   void CutOff(Side side, bool takes_one_address = false) {
@@ -80,7 +80,7 @@ TEST_F(AdoptingPair, StandbyWhosePortLosesInboundPacketsIsReportedThoughNoPeerSe
   AddPeerThatAnswers([](const Probe& probe) { return probe.address == Side::kA; });
   site_.pair.reaches_mate = [count = 0](Side from, size_t) mutable { return from == Side::kB || ++count % 5 < 3; };
   site_.Run(3s);
-  EXPECT_FALSE(site_.Ever([&] { return site_.verdict().is_protected(); }, 5s));
+  EXPECT_FALSE(site_.Ever([&] { return site_.verdict().is_redundant(); }, 5s));
 }
 
 TEST_F(AdoptingPair, StandbyWhosePortIsLossyHasItsAddressOnlyForBriefTrials) {

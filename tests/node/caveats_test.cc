@@ -13,8 +13,8 @@ using Names = std::set<std::string_view>;
 Names CaveatsOf(const fuzz::SmallPair& pair) {
   std::array<Names, 2> names;
   for (const Side side : kSides) {
-    const pair::Verdict verdict = pair.node(side).status().verdict;
-    for (const pair::Verdict::Caveat& caveat : verdict.Caveats()) names[Index(side)].insert(caveat.name);
+    const health::Verdict verdict = pair.node(side).status().verdict;
+    for (const health::Verdict::Caveat& caveat : verdict.Caveats()) names[Index(side)].insert(caveat.name);
     EXPECT_EQ(verdict.Word(), names[Index(side)].empty() ? "protected" : "partly-protected")
         << verdict.WhyUnprotected();
   }
@@ -45,12 +45,12 @@ TEST(Caveats, PortThatNeitherAPeerNorTheMateHasReachedIsOne) {
 TEST(Caveats, CheckThatIsUntestedIsOneAndOnlyAFailureMakesThePairUnprotected) {
   std::array<pair::Findings, 2> findings;
   findings[Index(Side::kB)].Set(pair::Check::kSomePeers, {pair::Result::kUntested, 3s, 2s});
-  const pair::Verdict untested(Side::kA, std::nullopt, findings);
+  const health::Verdict untested({Side::kA, std::nullopt, findings});
   EXPECT_EQ(untested.Word(), "partly-protected");
-  EXPECT_THAT(untested.Caveats(), testing::ElementsAre(testing::Field(&pair::Verdict::Caveat::name, "untested")));
+  EXPECT_THAT(untested.Caveats(), testing::ElementsAre(testing::Field(&health::Verdict::Caveat::name, "untested")));
   EXPECT_FALSE(untested.AllowsStopping(Side::kA));
   findings[Index(Side::kB)].Note(pair::Check::kDisk, false);
-  EXPECT_EQ(pair::Verdict(Side::kA, std::nullopt, findings).Word(), "unprotected");
+  EXPECT_EQ(health::Verdict({Side::kA, std::nullopt, findings}).Word(), "unprotected");
 }
 
 TEST(Caveats, PeerThatIsOffForBothMachinesIsNone) {
@@ -71,7 +71,7 @@ TEST(Caveats, AssociationBetweenTwoOfOurApplicationsIsOneOnlyWithoutAdoption) {
     site.pair.peer = *IpAddress::Parse("10.0.0.1");
     ASSERT_TRUE(site.pair.Open(Side::kA));
     site.Run(2s);
-    EXPECT_FALSE(site.Ever([&] { return !site.verdict().is_protected(); }, 6s)) << site.verdict().WhyUnprotected();
+    EXPECT_FALSE(site.Ever([&] { return !site.verdict().is_redundant(); }, 6s)) << site.verdict().WhyUnprotected();
     EXPECT_EQ(site.pair.node(Side::kA).status().associations, 1U);
     EXPECT_EQ(CaveatsOf(site.pair), adoption ? Names{} : Names{"exposed"});
   }
@@ -80,7 +80,7 @@ TEST(Caveats, AssociationBetweenTwoOfOurApplicationsIsOneOnlyWithoutAdoption) {
 TEST(Caveats, WayInThatCannotBeTriedIsOne) {
   std::array<pair::Findings, 2> findings;
   findings[Index(Side::kB)].Set(pair::Check::kWayIn, {pair::Result::kNothingToTest, 0s, 0s});
-  const pair::Verdict verdict(Side::kA, std::nullopt, findings);
+  const health::Verdict verdict({Side::kA, std::nullopt, findings});
   EXPECT_EQ(verdict.Word(), "partly-protected");
   EXPECT_TRUE(verdict.AllowsStopping(Side::kA));
 }

@@ -28,7 +28,7 @@ TEST(PrimaryThatMissesAPeer, FaultThatStaysAfterFlappingIsFollowed) {
     site.is_answered = [=](const Probe& probe) { return probe.peer != 0 || probe.from != broken; };
     ASSERT_TRUE(site.Ever([&] { return site.primary() != broken; }, 3s)) << "fault " << fault << " is not followed";
     site.is_answered = [](const Probe&) { return true; };
-    ASSERT_TRUE(site.Ever([&] { return site.verdict().is_protected(); }, 10s));
+    ASSERT_TRUE(site.Ever([&] { return site.verdict().is_redundant(); }, 10s));
     site.Run(1500ms);
   }
 }
@@ -56,11 +56,11 @@ TEST(PrimaryThatMissesAPeer, KnownBugFaultThatStrikesEachMachineInTurnIsFollowed
 // Each peer has one way, from one of two addresses of the primary's. Those on the first are silent to it.
 bool MissesNetworkOf(uint8_t peers_on_first, uint8_t answering_on_first) {
   pair::Watch watch(Instant{1000s}, 1s);
-  PeerTable table(Side::kA, watch);
+  health::PeerTable table(Side::kA, watch);
   for (uint8_t number = 1; number <= peers_on_first + 1; ++number) {
     const IpAddress remote = *IpAddress::Parse(fmt::format("10.9.0.{}", number));
     const IpAddress local = *IpAddress::Parse(number <= peers_on_first ? "10.1.0.1" : "10.2.0.1");
-    PeerTable::Peer& peer = table.peers[number];
+    health::PeerTable::Peer& peer = table.peers[number];
     peer.voter = number;
     peer.is_required = true;
     peer.ways.push_back({.remote = remote, .routes = {{local, remote}}});

@@ -44,7 +44,7 @@ class PortThatLosesThreeInFour : public testing::Test {
 
   ProbedPair site_;
   std::mt19937 dice_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is to be the same
-  const std::function<bool()> is_protected_ = [this] { return site_.verdict().is_protected(); };
+  const std::function<bool()> is_protected_ = [this] { return site_.verdict().is_redundant(); };
 };
 
 TEST_F(PortThatLosesThreeInFour, IsNotCalledSoundForOneLuckyAnswer) {

@@ -17,7 +17,7 @@ class Probes : public testing::Test {
  protected:
   void Form(int peers, bool adoption = false) {
     site_ = std::make_unique<ProbedPair>(peers, adoption);
-    ASSERT_TRUE(site_->verdict().is_protected());
+    ASSERT_TRUE(site_->verdict().is_redundant());
   }
   void Lose(unsigned percent_of_a, unsigned percent_of_b) {
     site_->is_answered = [=, this](const Probe& probe) {
@@ -33,7 +33,7 @@ class Probes : public testing::Test {
 
   std::unique_ptr<ProbedPair> site_;
   std::mt19937 dice_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is to be the same
-  const std::function<bool()> is_protected_ = [this] { return site_->verdict().is_protected(); };
+  const std::function<bool()> is_protected_ = [this] { return site_->verdict().is_redundant(); };
   const std::function<bool()> is_unprotected_ = [this] { return !is_protected_(); };
 };
 
@@ -187,7 +187,7 @@ TEST(MachineThatWasCutOff, IsNotClearedByAnotherPeerWhileTheOneThatItMissesIsBet
   site.is_answered = [](const Probe& probe) { return probe.peer == 1 || probe.from == Side::kB; };
   ASSERT_TRUE(site.Ever([&] { return site.pair.announced_by[Index(Side::kA)] == Side::kA; }, 5s));
   site.AbortFirstPeer();
-  EXPECT_FALSE(site.Ever([&] { return site.verdict().is_protected(); }, 1s));
+  EXPECT_FALSE(site.Ever([&] { return site.verdict().is_redundant(); }, 1s));
 }
 
 TEST_F(Probes, LightLossIsReportedSteadilyAndMovesNoRole) {

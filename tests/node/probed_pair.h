@@ -113,7 +113,7 @@ class ProbedPair {
   bool Ever(const std::function<bool()>& holds, Duration length) { return RunUntil(holds, length) < length; }
 
   Side primary() const { return pair.node(Side::kA).role() == Role::kPrimary ? Side::kA : Side::kB; }
-  pair::Verdict verdict() const { return pair.node(primary()).status().verdict; }
+  health::Verdict verdict() const { return pair.node(primary()).status().verdict; }
 
   fuzz::SmallPair pair;
   std::function<bool(const Probe&)> is_answered;

@@ -293,7 +293,7 @@ class FilterThatBothShare : public StandbyWhoseServicePortIsFiltered {
     RestartStandby(200ms);
     for (int turns = 0; turns < 1000; ++turns) {
       IsEverProtected(8ms);
-      const pair::Verdict verdict = pair_.node(Side::kA).status().verdict;
+      const health::Verdict verdict = pair_.node(Side::kA).status().verdict;
       if (verdict.Fails(Side::kA, pair::Check::kSomePeers) || verdict.Fails(Side::kA, pair::Check::kPeers)) return true;
     }
     return false;

@@ -12,7 +12,7 @@ class RoutedPair : public testing::Test {
   RoutedPair() {
     site_.on_tick = [this] {
       for (const Side side : kSides) {
-        HostFaults faults = faults_[Index(side)];
+        health::HostFaults faults = faults_[Index(side)];
         faults.route_proven_at = Instant{} + 1s + site_.now;
         faults.between_route_trials = 1min;
         site_.pair.OnHostFaults(side, faults);
@@ -33,12 +33,12 @@ class RoutedPair : public testing::Test {
   }
 
   ProbedPair site_{1, /*adoption=*/true};
-  std::array<HostFaults, 2> faults_;
+  std::array<health::HostFaults, 2> faults_;
 };
 
 TEST_F(RoutedPair, TrialMovesNoRoleHoweverLongTheRouterKeepsTheAddress) {
   for (const Duration told_for : {0ms, 100ms, 1800ms, 3000ms}) {
-    ASSERT_TRUE(site_.verdict().is_protected()) << site_.verdict().WhyUnprotected();
+    ASSERT_TRUE(site_.verdict().is_redundant()) << site_.verdict().WhyUnprotected();
     TryRoute(told_for);
     ASSERT_FALSE(DoesRoleMoveWithin(7s));
     site_.all_routes_lead_to.reset();

@@ -27,7 +27,7 @@ class UnsavedSpool : public NodesWithShelves {
     for (const Side side : kSides) {
       const Status status = pair.node(side).status();
       EXPECT_TRUE(status.verdict.in_sync());
-      EXPECT_EQ(status.verdict.is_protected(), expected) << status.why_unprotected;
+      EXPECT_EQ(status.verdict.is_redundant(), expected) << status.why_unprotected;
     }
   }
 

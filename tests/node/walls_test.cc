@@ -26,7 +26,7 @@ class BehindAWall : public testing::TestWithParam<Side> {
     };
   }
   bool IsEver(bool is_protected, Duration length) {
-    return site_->Ever([&] { return site_->verdict().is_protected() == is_protected; }, length);
+    return site_->Ever([&] { return site_->verdict().is_redundant() == is_protected; }, length);
   }
   void ExpectSteadily(bool is_protected) {
     site_->Run(3s);
@@ -358,7 +358,7 @@ class PairWithoutAssociations : public testing::Test {
   bool IsProtectedWhere(const std::function<bool(Side, size_t)>& reaches_mate) {
     site_.pair.reaches_mate = reaches_mate;
     site_.Run(2s);
-    return site_.verdict().is_protected();
+    return site_.verdict().is_redundant();
   }
 
   ProbedPair site_{0};

@@ -14,7 +14,7 @@ constexpr Duration kBetweenLooksAtVerdict = 20ms;
 // That of the way in is minutes, and does not count once an operator has had the check made again. That of
 // adoption is longer still, and no fault here strikes only a machine's use of its mate's address.
 Duration LongestStatedAge(const Site& site) {
-  const pair::Verdict verdict = site.primary()->gateway()->status().verdict;
+  const health::Verdict verdict = site.primary()->gateway()->status().verdict;
   Duration longest{};
   for (const Side side : kSides) {
     pair::Findings findings = verdict.of(side);

@@ -23,14 +23,14 @@ void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
 }  // namespace
 
 Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates,
-                  const pair::Verdict& verdict) {
-  return node::OutlookAt(UnixTimeNow(), association, pair, mates, verdict);
+                  const health::Verdict& verdict) {
+  return health::OutlookAt(UnixTimeNow(), association, pair, mates, verdict);
 }
 
 Duration Census::Peer::time_up() const { return std::max<Duration>(UnixTimeNow() - oldest_opened_at, 0s); }
 
 void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates,
-                 const pair::Verdict& verdict) {
+                 const health::Verdict& verdict) {
   if (association.state < sctp::State::kEstablished) {
     ++opening;
     return;
@@ -51,7 +51,7 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   for (const Side side : kSides) {
     // A peer that does not send there would still miss our own packets, if that machine has the only path.
     if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;
-    const Outlook if_lost = node::OutlookIfLost(side, UnixTimeNow(), association, pair, mates, verdict);
+    const Outlook if_lost = health::OutlookIfLost(side, UnixTimeNow(), association, pair, mates, verdict);
     exposed_to[Index(side)] += if_lost.exposed();
     worst_stall[Index(side)] = std::max(worst_stall[Index(side)], if_lost.stall);
   }

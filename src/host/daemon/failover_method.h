@@ -2,17 +2,17 @@
 
 #include <map>
 
-#include "node/outlook.h"
+#include "health/outlook.h"
 
 namespace hitless::host {
 
-using node::FailoverMethod;
-using node::kFailoverMethodNames;
-using node::Outlook;
+using health::FailoverMethod;
+using health::kFailoverMethodNames;
+using health::Outlook;
 
 // At present.
 Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair,
-                  const pair::Settings& mates = {}, const pair::Verdict& verdict = {});
+                  const pair::Settings& mates = {}, const health::Verdict& verdict = {});
 
 // The outlooks of all associations, added up.
 struct Census {
@@ -44,7 +44,7 @@ struct Census {
   std::map<std::string, Peer> peers;  // by name, or else address
 
   void Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates = {},
-           const pair::Verdict& verdict = {});
+           const health::Verdict& verdict = {});
   Peer OfPeer(const std::string& name) const { return peers.contains(name) ? peers.at(name) : Peer{}; }
   size_t exposed() const { return by_method[static_cast<size_t>(FailoverMethod::kNone)]; }
 };

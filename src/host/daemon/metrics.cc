@@ -83,16 +83,17 @@ void AddPair(const Report& report, Scrape& scrape) {
                report.is_protected());
   scrape.Gauge("unprotected", "Whether the standby is out of sync, or a check has failed", report.is_unprotected());
   scrape.Gauge("redundant", "Whether the standby is in sync, and neither machine has a flaw", status.is_protected);
-  const std::vector<pair::Verdict::Caveat> caveats = status.verdict.Caveats();
-  for (const std::string_view name : pair::Verdict::kCaveatNames) {
+  const std::vector<health::Verdict::Caveat> caveats = status.verdict.Caveats();
+  for (const std::string_view name : health::Verdict::kCaveatNames) {
     scrape.Gauge("caveat", "Whether the pair is only partly protected, for this reason",
-                 std::ranges::count(caveats, name, &pair::Verdict::Caveat::name) > 0, {{"caveat", std::string(name)}});
+                 std::ranges::count(caveats, name, &health::Verdict::Caveat::name) > 0,
+                 {{"caveat", std::string(name)}});
   }
   const std::vector<std::string> flaws = status.verdict.FlawNames();
   for (size_t check = 0; check < pair::kChecks.size(); ++check) {
     for (const bool of_primary : {false, true}) {
       if (of_primary && !pair::kChecks[check].names_role) continue;
-      const std::string name = pair::Verdict::NameOf(static_cast<pair::Check>(check), of_primary);
+      const std::string name = health::Verdict::NameOf(static_cast<pair::Check>(check), of_primary);
       scrape.Gauge("flaw", "Whether this check has failed, or has not passed within its age",
                    std::ranges::count(flaws, name) > 0, {{"flaw", name}});
     }

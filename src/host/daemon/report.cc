@@ -66,7 +66,7 @@ Json ChecksOf(const Report& report) {
   return checks;
 }
 
-Json CaveatsOf(const pair::Verdict& verdict) {
+Json CaveatsOf(const health::Verdict& verdict) {
   Json caveats = Json::array();
   for (const auto& [name, description] : verdict.Caveats())
     caveats.push_back({{"name", name}, {"description", description}});

@@ -36,7 +36,7 @@ struct Report {
   std::vector<PoolReport> pools;
 
   static Report Of(Daemon& daemon);
-  bool is_protected() const { return status.verdict.standing() == pair::Verdict::Standing::kProtected; }
+  bool is_protected() const { return status.verdict.standing() == health::Verdict::Standing::kProtected; }
   bool is_unprotected() const { return status.verdict.is_unprotected(); }
   // The `fleet roll` of 2.0.1 waits for `protected`, by which it means `redundant`. Its other commands read the
   // caveats.

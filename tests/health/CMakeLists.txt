@@ -1,0 +1,1 @@
+hitless_unit_tests(health hitless_health)

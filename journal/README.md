@@ -38,6 +38,8 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [exec-log](exec-log.md): No log blocks `hitless exec`.
 - [exec-sequence-numbers](exec-sequence-numbers.md): Stream sequence numbers go on for a successor.
 - [notices-that-came-twice](notices-that-came-twice.md): Failure notices that came twice, or for a send that arrived.
+- [one-source-address](one-source-address.md): DATA keeps the address of the handshake, and a listener may have no other.
+- [radio-network](radio-network.md): The verdict with 6,000 hosts that come and go.
 - [bug-lucky-answer](bug-lucky-answer.md): One answer made a lossy port protected.
 - [bug-trials-with-thousands-of-peers](bug-trials-with-thousands-of-peers.md): Why a short cut cost a minute of protection.
 - [cost-of-the-redesigns](cost-of-the-redesigns.md): What these designs cost, and where the speed work begins.

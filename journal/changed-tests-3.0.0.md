@@ -13,6 +13,10 @@ It read the diffs, and ran only what is named here. It did not check the lists o
 | [format level](changed-tests-3.0.0-format-level.md) | True. What is deleted needed a mate or a library before 2.0.1. | The way back after a whole upgrade is given up, and not replaced. |
 | [checker](changed-tests-3.0.0-checker.md) | True. `check.cc` is more lenient in each listed case, and `ledger.py` has only gained findings. | The notice of a send that was rolled back is no longer checked for its stream, or for coming twice. Of the drills on disk, only four still run without adoption. |
 
+## Not yet checked by someone else
+
+- **The simulator's kernel now lets a gateway with adoption send from an address that it does not hold** (`tests/sim/site/segment.cc`). It used to drop all but probes. The real sockets allow it, and [DATA now needs it](one-source-address.md).
+
 ## Changes that no list had
 
 - **The simulator's classes now give three seeds in four the shipped settings,** so the other modes have a quarter of their former seeds. We ran 28 classes with `--settings varied` and at least their former counts, 5,602 seeds, and one failed.

@@ -49,6 +49,8 @@ add_test(NAME sim.serves_peers_without_quick_failover COMMAND hitless-sim --clas
          "peer: resent without quick failover")
 add_test(NAME sim.serves_through_nats_and_firewalls COMMAND hitless-sim --class walls --seeds 200 --reach
          "wall: stopped a packet to a peer" "wall: rejected a heartbeat" "wall: stopped a packet to a gateway")
+add_test(NAME sim.serves_one_floating_address COMMAND hitless-sim --floating --class single --seeds 100)
+add_test(NAME sim.keeps_a_floating_address_through_any_cuts COMMAND hitless-sim --floating --class cuts --seeds 128)
 add_test(NAME sim.survives_races COMMAND hitless-sim --class races --seeds 150)
 add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
 add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60)

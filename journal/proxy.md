@@ -31,7 +31,8 @@ To match by context would have aborted that leg, which the backend would notice.
 | A standing association alone. | osmo-stp closes at once one that it does not know, and freeDiameterd does after 20 s. |
 
 We use the last two together. An ABORT without a cause, a restart and a timeout are deaths in any case. The simulator found two holes. A check that was younger than 250 ms when the backend was killed counted as rejected, so now only the second brief one in a row does.
-And a successor replaced its predecessor's check, and so missed a kill and restart of 30 ms during the takeover; it now inherits that association. What is left: a backend that rejects checks, and is back within 100 ms, has its peers closed and not moved.
+And a successor replaced its predecessor's check, and so missed a kill and restart of 30 ms during the takeover; it now inherits that association. What is left: a backend that rejects checks, and is back within 100 ms, has its peers closed and not moved. So has one that is back as soon, if the network loses the end of its check.
+A third hole: our own ABORT has no answer, so a backend that had lost power just before it took unread messages with it, unlisted. Such an end now waits for the check too. To list at every abort would have let any peer pin a minute of the pool's copies.
 
 **What a dead backend may not have had.** Its SCTP acknowledges a message before the program reads it, so the failed sends are not enough. We considered three places for copies.
 
@@ -48,3 +49,16 @@ A run of those belongs to one program. So each copy names its leg, a death names
 Any one of them would not do, since a peer may list an address that it does not have.
 
 **A message that was never sent** goes to the next backend, in the order of its TSN, which its context carries. If the old backend had fewer streams, the message has lost its own, and is listed instead.
+
+## What was measured
+
+All of it on one machine that a dozen builds shared.
+
+| what | result |
+| --- | --- |
+| osmo-stp, freeDiameterd and Kamailio on Linux's SCTP (`tests/proxy/`) | Nothing lost or repeated through a power cut and a switchover, with stalls of up to 0.22 s. After a kill, all that was missing was listed. |
+| Two AMFs of Open5GS, and UERANSIM | 36 of 36 UEs registered through two power cuts, two switchovers and a kill, on one NG Setup. UERANSIM ignores the Reset, so the kill cost 3 s. Before [DATA kept its source address](one-source-address.md), each takeover crashed an AMF. |
+| `workloads/proxy.toml`, the rated load | None of 1,800,664 messages lost. The stalls were 355 ms at the power cut and 61 ms at the switchover. It failed its limit of 500 ms once, before any fault. |
+| `workloads/proxy-rated.toml` for 8 s | **The p99 misses 10 ms:** 43 ms on four cores, and 23 ms on six. The rated load without the proxy had from 20 to 165 ms there. |
+
+A message costs 26 to 30 µs of the processor, against 16 without the proxy, since it crosses SCTP, the log and the gate twice. The proxy's own thread takes a fifth of a core. It is the primary's loop that is full.

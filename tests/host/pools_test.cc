@@ -78,5 +78,12 @@ TEST_F(PoolFile, NoPermitToDialLetsInAPeerThatTheListenerRefuses) {
   for (const uint16_t port : {1024, 2904, 2906, 65535}) EXPECT_TRUE(lets_in("192.0.2.11", port));
 }
 
+TEST_F(PoolFile, LocalAddressesAreThoseTowardsTheBackends) {
+  const std::string pool = PoolOf("'192.0.2.11:1'");
+  const Config config = Load(pool + "local_addresses = '192.0.2.1'").value();
+  for (const sctp::Permit& each : config.node.sctp.permits) EXPECT_EQ(each.local_addresses.empty(), each.Covers(2905));
+  EXPECT_THAT(ProblemWith(pool + "local_addresses = '192.0.2.2'"), StartsWith("h.toml:11: "));
+}
+
 }  // namespace
 }  // namespace hitless::host

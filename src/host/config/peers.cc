@@ -235,8 +235,11 @@ void ReadPeers(Section& file, Config& config) {
   const PoolListeners of_pools = ReadListeners(file, groups, config);
   ReadDials(file, groups, config);
   ReadPermits(file, groups, config);
-  ReadPools(
-      file, of_pools, [&](Section& section, sctp::PeerGroup& group) { ReadGroupName(section, groups, group); }, config);
+  const auto read_dials = [&](Section& section, sctp::Permit& permit) {
+    ReadGroupName(section, groups, permit.group);
+    ReadLocalAddresses(section, config.node, permit.local_addresses);
+  };
+  ReadPools(file, of_pools, read_dials, config);
 }
 
 }  // namespace hitless::host

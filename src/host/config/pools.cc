@@ -106,7 +106,7 @@ std::optional<std::string> ObjectionTo(const BackendSettings& backend, const std
 }
 
 void ReadPools(Section& file, const PoolListeners& listeners,
-               const std::function<void(Section&, sctp::PeerGroup&)>& read_group, Config& config) {
+               const std::function<void(Section&, sctp::Permit&)>& read_dials, Config& config) {
   sctp::Config& sctp = config.node.sctp;
   std::set<uint16_t> reserved;
   for (const sctp::Listener& each : sctp.listeners) reserved.insert(each.port);
@@ -124,7 +124,7 @@ void ReadPools(Section& file, const PoolListeners& listeners,
     section.Read("retain_ms", pool.retain_for, 0ms, 1h);
 
     sctp::Permit dials{.application = pool.name};
-    read_group(section, dials.group);
+    read_dials(section, dials);
     if (!section.Has("group"))
       dials.group.heartbeat_interval = std::min(dials.group.heartbeat_interval, kHeartbeatToBackends);
     for (const sctp::Listener& listener : listeners) {

@@ -17,6 +17,6 @@ using PoolListeners = std::vector<sctp::Listener>;
 // Reads [pool.*], and gives each pool's application the permits that it needs. A pool listens only while it has a
 // backend, so its listeners become permits too. All other listeners must have been read.
 void ReadPools(Section& file, const PoolListeners& listeners,
-               const std::function<void(Section&, sctp::PeerGroup&)>& read_group, Config& config);
+               const std::function<void(Section&, sctp::Permit&)>& read_dials, Config& config);
 
 }  // namespace hitless::host

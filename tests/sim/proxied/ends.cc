@@ -4,7 +4,9 @@ namespace hitless::sim {
 namespace {
 
 std::vector<IpAddress> ServiceAddresses(const Plan& plan) {
-  std::vector<IpAddress> all = plan.config.sctp.addresses[0];
+  std::vector<IpAddress> all = plan.config.sctp.permits.front().local_addresses;
+  if (!all.empty()) return all;
+  all = plan.config.sctp.addresses[0];
   if (!plan.config.pair.single) std::ranges::copy(plan.config.sctp.addresses[1], std::back_inserter(all));
   return all;
 }

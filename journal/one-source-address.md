@@ -18,6 +18,9 @@ At first that was all, and on a link of 8 Mbit/s the DATA took the log's room an
 **The cost.** After a switchover or a rejoin, the DATA of the older associations crosses the link, and the peers' SACKs come back over it. A peer that obeys Set-Primary then writes to one address and is written to from the other, so neither end can bundle a SACK with DATA.
 A primary that loses its way to one peer turns to the mate's after the second timeout, and not the first. In the simulator's `ports` the worst stall rose from 623 to 952 ms, and in `verdicts` from 1,017 to 1,539 ms.
 
+At the rated load on eight busy cores, a switchover stalled for 211 and 606 ms in two runs, against 297 ms in one of 2.0.1. A power cut of the standby 10 s later stalled for 769 and 772 ms, against 902 ms.
+Its outbound messages waited 183 and 522 ms at worst in the whole run, against 206 ms: DATA that dies with the standby now waits for our timeout. To resend it when the mate leaves, as `InvitationSweep` does with SACKs, would mend that. Ten pairs' load has not been timed.
+
 ## The floating address
 
 An association that names only one side is a `Wall` that needs no test, so the trial of the way in is what makes it protected.

@@ -22,6 +22,7 @@ class Regulator {
   Allowance allowance_;
   double served_ = 0;       // bytes a millisecond, smoothed
   double wait_ms_ = 0;      // likewise
+  double factor_ = 1;       // of what is served, that is allowed
   Duration age_{};          // of the habits
   Duration growing_for_{};  // a long queue
   Duration calm_for_{};

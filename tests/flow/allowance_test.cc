@@ -50,7 +50,7 @@ class Sharing : public ::testing::Test {
       });
       const Duration wait = queue_.empty() ? 0s : now_ - queue_.front().at;
       longest_wait_ = std::max(longest_wait_, wait);
-      policy_.OnHostLoad({.packets_wait = wait});
+      policy_.OnHostLoad({.packets_wait = wait, .threads_wait = round_});
       policy_.BeginTurn(now_);
     }
   }
@@ -85,6 +85,7 @@ class Sharing : public ::testing::Test {
 
   Instant now_ = Instant() + 1h;
   size_t capacity_ = 100;
+  Duration round_{};
   Policy policy_;
   std::vector<size_t> peers_;  // the associations of each
   std::deque<Flow> flows_;
@@ -164,6 +165,19 @@ TEST_F(Sharing, FloodWaitsAloneThoughAnotherAssociationIsAsBusy) {
   for (Flow& flow : flows_) flow.rate = flow.peer == 1 ? 10 : flow.rate;
   Run(2s);
   EXPECT_LT(LongestWaitAt(0), 300);
+}
+
+TEST_F(Sharing, BusiestCatchUpThoughEachRoundIsLong) {
+  round_ = 17ms;
+  AddPeer(4, 5);
+  AddPeer(400, 0.1);
+  Run(2s);
+  capacity_ = 45;
+  Run(1s);
+  ASSERT_TRUE(limits());
+  capacity_ = 80;
+  Run(1500ms);
+  EXPECT_LT(LongestWaitAt(0), 20);
 }
 
 TEST_F(Sharing, BacklogThatDrainsIsNoOverload) {

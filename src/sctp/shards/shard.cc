@@ -78,10 +78,13 @@ void Shard::OnPacket(const Tcb& tcb, const Incoming& incoming) {
 void Shard::OnRestOfPacket(const Tcb& tcb, const Incoming& incoming) {
   const bool repeat = IsFirstProbe(context_, tcb, incoming);
   LearnFrom(context_, tcb, incoming);
+  const State before = tcb.state;
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
     Association& association = Wake(tcb).association;
     if (!Survives(tcb, [&] { return association.OnPacket(incoming); })) return;
   }
+  // A close does not linger, since a peer with carrier timers gives it 0.6 s in all.
+  if (tcb.state != before && context_.common.allowance.linger > 0s) again_.push_back(tcb.id);
 }
 
 bool Shard::TakePredicted(const Tcb& tcb, const Incoming& incoming) {

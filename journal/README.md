@@ -125,6 +125,7 @@ An entry that a later design has replaced says so in its first lines.
 - [mutants](mutants.md): Planting bugs to find out what the tests miss.
 - [nats-and-firewalls](nats-and-firewalls.md): NATs, firewalls and paths that drop large packets.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
+- [one-policy](one-policy.md): One policy for overload, which shares the wait.
 - [one-table-of-samples](one-table-of-samples.md): One prober and one table; telling a NAT from a broken port.
 - [one-verdict](one-verdict.md): One verdict on health.
 - [operator-commands](operator-commands.md): Commands that never hold up the loop.

@@ -96,3 +96,18 @@ The rule now reads the wire: a message is excused only if no SACK covered it. So
 | `Pacer.LetsOnlyImagesKeepPaceWithAHeavyLog` | Gone with that rule. |
 | `Snapshots.*` and the hostile peers refer every association that lacks its image | They restate it in the fork, as the node does. |
 | `Overheard.*` call `Tail::Sift(time)` | They call its three steps. |
+
+## One policy for overload (not yet checked by another)
+
+The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `tests/flow/`.
+
+| before | now |
+| --- | --- |
+| `PeerGainsNothingByHavingMoreAssociations`, after 3 s | After 40 s. **This is weaker,** and [the price](one-policy.md#what-we-learnt) of sharing a short overload by habit. `FloodWaitsAlone*` is new. |
+| `SacksAreDelayedWhere*`: a queue under 40 ms | **Weaker:** of at most 40 ms, in a model whose step is 1 ms. |
+| `WindowsStayAtOnePacket*`, `WindowsGoUnderOnePacketAtOnceForALink` | Gone with those stages. Windows now go under one packet at once. |
+| `OutputLingers*`: at most 25 ms, and the throttle added up to 50 | At most 45 ms in all. |
+| `WhatPiledUpInATakeoverDoesNotLinger` | `*HardlyLingers`, `BacklogThatDrainsIsNoOverload` and `SuccessorLets*` |
+| `RequestsYield*`, `CommitsLeaveASend*` | Requests keep a seventh, and not a third, until their sends are 100 ms behind. |
+| `PeerThatLeavesOurDataUnanswered*` | The same in `Window.*`, with a real engine, but it no longer checks that the window narrows after the answer. |
+| Tests of SCTP that reported a long wait | They set the narrowest allowance at once. |

@@ -96,3 +96,7 @@ A turn is not needed for a ping or a heartbeat that says nothing new. To skip th
 
 A worker that stays in one step for 200 ms is a hang. So is a call that no worker answers for that long, though the loop does their jobs meanwhile.
 The rig's `threads` then found that a standby which stands still went on saying `protected`. That was possible before, but its packet threads were seldom woken. It now gives no status, like a loop that hangs.
+
+With a busy loop on each of four cores that both gateways and the rig shared, 280 s at 8,000 messages/s had no takeover, and a worst stall of 684 ms. Nor had six runs of 5 s with every core or every third core taken.
+Thirty minutes were not run. In the rig's `neighbours`, where both gateways share one core with two busy loops, a starved primary switched over in three faults of eleven. That was not compared with the former threads.
+One idle run of five with 40 workers, and each gateway bound to one core, ended in a second epoch. Its logs were not kept.

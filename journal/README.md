@@ -5,6 +5,33 @@ Figures and settings are those of the day on which an entry was written; [docs/]
 Entries before [shards](shards.md) say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
 The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
+## Twenty decisions that explain the design
+
+Read these first. The lists below have the other entries, and mark those that a later design has replaced.
+
+| subject | entry | the decision |
+| --- | --- | --- |
+| Keeping messages | [payload-replication](payload-replication.md) | The standby has each payload before the peer gets its SACK. |
+| | [two-disks](two-disks.md) | Both machines always write the same log, and output waits for a disk. |
+| | [snapshots-are-facts](snapshots-are-facts.md) | A snapshot is facts mixed into the live log, so the primary never pauses. |
+| | [link-transport](link-transport.md) | The log travels in our own datagrams, so a bad cable costs no bandwidth. |
+| Changing the primary | [arbiter](arbiter.md) | A third party decides, and gets a new identity if it goes back in time. |
+| | [detection](detection.md) | A mate is gone after 20 ms of silence, and a late loop gets 250 ms. |
+| | [fence](fence.md) | The kernel drops a machine's packets once its lease has run out. |
+| | [moving-addresses](moving-addresses.md) | The survivor adopts its mate's address, or has shadowed it all along. |
+| | [one-verdict](one-verdict.md) | Each node measures, the primary judges, and one rule moves the role. |
+| After two failures | [proof-only](proof-only.md) | A log is resumed only with proof that it is the latest. |
+| | [seal](seal.md) | A spool is offered only once no machine can have a later copy. |
+| Applications | [application-protocol](application-protocol.md) | Both directions are numbered, so either end can repeat itself after a takeover. |
+| | [exec-receipts](exec-receipts.md) | Under `hitless exec`, only the program's word finishes a message. |
+| | [proxy](proxy.md) | The proxy is an ordinary application, with all its state in the table. |
+| Speed | [shards](shards.md) | Associations are divided among shards, which still write one log. |
+| | [one-pool](one-pool.md) | There is one thread for each core, and any of them takes any work. |
+| | [rings-behind-the-firewall](rings-behind-the-firewall.md) | Packets arrive in shared memory, after the host's firewall. |
+| | [one-policy](one-policy.md) | In an overload applications wait first, then output, and the peers last. |
+| Changing the product | [format-level](format-level.md) | The log has one format level, which rises when an upgrade is complete. |
+| | [simulator](simulator.md) | The real nodes run on virtual time, so one seed replays a whole run. |
+
 ## The designs of 3.0.0
 
 - [where-the-time-goes](where-the-time-goes.md): The limit at ten pairs' load, and the phases of a power cut.
@@ -15,8 +42,6 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [shard-by-tag](shard-by-tag.md): A packet's tag names its shard.
 - [sctp-work-per-message](sctp-work-per-message.md): What a shard no longer waits for.
 - [streams-in-use](streams-in-use.md): Sequence numbers only for the streams in use.
-- [standby-fork](standby-fork.md): The standby applies batches in shards.
-- [gathering-syncs](gathering-syncs.md): Small batches share a sync.
 - [proxy](proxy.md): A pool of backends in place of an application.
 - [runs](runs.md): Runs in the mailbox, and commits that only clear marks.
 - [table-ahead](table-ahead.md): A worker that joins no longer stalls the others for the table.
@@ -52,7 +77,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 
 ## Earlier decisions
 
-An entry that a later design has replaced says so in its first lines.
+These are in alphabetical order.
 
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
@@ -66,12 +91,12 @@ An entry that a later design has replaced says so in its first lines.
 - [changed-tests-2.0.1](changed-tests-2.0.1.md): Tests that changed between 2.0.0 and 2.0.1.
 - [restored-tests](restored-tests.md): The fault tests that were eased since 1.0.0, and what became of them.
 - [quick-tests-of-slow-stalls](quick-tests-of-slow-stalls.md): Quick tests of stalls that take minutes to show.
-- [cheap-mailbox](cheap-mailbox.md): The loop touches no payload of the mailbox.
+- [cheap-mailbox](cheap-mailbox.md): The loop touches no payload of the mailbox. **Partly replaced** by [runs](runs.md).
 - [client-library](client-library.md): The client library's threads.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 2.0.1 cost.
-- [cut-off-primary](cut-off-primary.md): A cut-off primary takes messages only for applications that it hears.
+- [cut-off-primary](cut-off-primary.md): A cut-off primary takes messages only for applications that it hears. **Replaced** by [seal](seal.md).
 - [death-watch](death-watch.md): Telling the mate at once when only the process has died.
 - [detection](detection.md): Telling a mate that is gone from a late loop and from a network that stalls.
 - [draining](draining.md): Why delivering a 4 GB backlog was slow, and why a mate could not catch up meanwhile.
@@ -81,7 +106,7 @@ An entry that a later design has replaced says so in its first lines.
 - [etcd-on-two-cores](etcd-on-two-cores.md): The same on a small etcd, whose load turned out not to be the limit.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
 - [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
-- [exec-answers-in-turn](exec-answers-in-turn.md): Which read a write answers.
+- [exec-answers-in-turn](exec-answers-in-turn.md): Which read a write answers. **Replaced** by [exec-receipts](exec-receipts.md).
 - [exec-at-the-rated-load](exec-at-the-rated-load.md): `hitless exec`: the roofline, writes through shared memory, and a selective poll.
 - [exec-diameter-forwards](exec-diameter-forwards.md): A relay's forwards pass to its successor.
 - [exec-fence](exec-fence.md): Keeping a program's effects behind its sends.
@@ -90,7 +115,7 @@ An entry that a later design has replaced says so in its first lines.
 - [exec-output-commit](exec-output-commit.md): `hitless exec`: commit when the whole program rests.
 - [exec-set-aside](exec-set-aside.md): Messages that can be neither given again nor dropped.
 - [exec-succession-at-scale](exec-succession-at-scale.md): A successor with 2,000 associations.
-- [exec-unanswered-reads](exec-unanswered-reads.md): A read is finished by its answer.
+- [exec-unanswered-reads](exec-unanswered-reads.md): A read is finished by its answer. **Replaced** by [exec-receipts](exec-receipts.md).
 - [fair-order](fair-order.md): Quiet peers overtake a flood.
 - [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
@@ -117,24 +142,24 @@ An entry that a later design has replaced says so in its first lines.
 - [limits](limits.md): What no design can remove.
 - [limits-challenged](limits-challenged.md): The claimed limits, challenged.
 - [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.
-- [load-controller](load-controller.md): One place for the rules about load, a measurement for each kind of thread, and ThreadSanitizer.
+- [load-controller](load-controller.md): One place for the rules about load, a measurement for each kind of thread, and ThreadSanitizer. **Replaced** by [one-policy](one-policy.md).
 - [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
 - [m3ua](m3ua.md): A real signaling program through a failover.
 - [more-load](more-load.md): Doubling the highest load: the cost of each peer, cache misses, and a collapse that we misread.
 - [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
 - [mutants](mutants.md): Planting bugs to find out what the tests miss.
 - [nats-and-firewalls](nats-and-firewalls.md): NATs, firewalls and paths that drop large packets.
-- [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
+- [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard. **Partly replaced** by [shards](shards.md).
 - [one-policy](one-policy.md): One policy for overload, which shares the wait.
 - [one-table-of-samples](one-table-of-samples.md): One prober and one table; telling a NAT from a broken port.
 - [one-verdict](one-verdict.md): One verdict on health.
 - [operator-commands](operator-commands.md): Commands that never hold up the loop.
-- [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
+- [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets. **Partly replaced** by [one-policy](one-policy.md).
 - [own-lateness](own-lateness.md): Timers that allow for the gateway's own lateness.
 - [packaging](packaging.md): Packaging, and fitting the build and the tests on two cores.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [packet-path](packet-path.md): Huge pages, packets by reference, and heartbeats.
-- [packet-rings](packet-rings.md): Packet rings against ordinary sockets: both built and measured, and why sockets are the default.
+- [packet-rings](packet-rings.md): Packet rings against ordinary sockets: both built and measured, and why sockets are the default. **Replaced** by [rings-behind-the-firewall](rings-behind-the-firewall.md).
 - [pair-at-rest](pair-at-rest.md): What an idle pair costs etcd.
 - [pair-holds-set-aside](pair-holds-set-aside.md): A second mailbox holds what is set aside.
 - [pair-owns-its-spools](pair-owns-its-spools.md): The pair owns its spools.
@@ -142,21 +167,21 @@ An entry that a later design has replaced says so in its first lines.
 - [payload-checksums](payload-checksums.md): A held message keeps a checksum.
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
 - [peers-timers](peers-timers.md): What a gateway can truthfully do about the peer's timers, and what it cannot.
-- [probation](probation.md): Noticing a WAL that is a moment old, with the peers as witnesses.
+- [probation](probation.md): Noticing a WAL that is a moment old, with the peers as witnesses. **Replaced** by [proof-only](proof-only.md).
 - [procedures-followed](procedures-followed.md): The documented procedures, followed under load.
 - [python-batches](python-batches.md): What a Python program has received.
 - [recycled-wal-files](recycled-wal-files.md): The WAL lies in recycled files.
 - [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
 - [rejoining](rejoining.md): Keeping every copy, and making a rejoin cost what has changed: the kept log, and payloads reused by their digests.
 - [relaying-workers](relaying-workers.md): Sends on another worker's associations.
-- [releases-are-kept](releases-are-kept.md): Every released name is kept until no machine can hold its lineage.
+- [releases-are-kept](releases-are-kept.md): Every released name is kept until no machine can hold its lineage. **Partly replaced** by [seal](seal.md).
 - [one-check-of-removals](one-check-of-removals.md): A segment or a spool leaves the disk only with a permit.
 - [request-window](request-window.md): Few sends wait ahead of a commit.
-- [resumption](resumption.md): Which log may be resumed.
-- [revealed](revealed.md): A machine remembers how much it has revealed.
+- [resumption](resumption.md): Which log may be resumed. **Partly replaced** by [proof-only](proof-only.md).
+- [revealed](revealed.md): A machine remembers how much it has revealed. **Partly replaced** by [proof-only](proof-only.md).
 - [routed-probes](routed-probes.md): Why no trial of a route moves the role.
 - [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
-- [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
+- [salvage](salvage.md): Two copies of a lost lineage, and the one rule that keeps their messages in order. **Replaced** by [spool](spool.md).
 - [second-fault-in-an-outage](second-fault-in-an-outage.md): Second faults that still drop calls, and why.
 - [shards](shards.md): Dividing the associations among threads, and what limits them.
 - [shared-bytes](shared-bytes.md): The log's bytes are written once, and what compaction costs.
@@ -167,21 +192,21 @@ An entry that a later design has replaced says so in its first lines.
 - [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
 - [spares](spares.md): Replacing a dead machine: an offer in the record, one claim at a time, and addresses that go with the side.
-- [spent-copies](spent-copies.md): Replaced by the spool. How a stale copy learns from the record not to repeat what was committed after it.
+- [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it. **Replaced** by [spool](spool.md).
 - [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
 - [starved-or-overloaded](starved-or-overloaded.md): Starved or overloaded.
 - [steady-path](steady-path.md): A shorter way for the ordinary message, and the huge pages that we built and removed.
 - [one-pool](one-pool.md): One pool of threads for the shards, the packets and the streams.
-- [streams-thread](streams-thread.md): One thread for the busy connections, and a busy application that decodes for itself.
+- [streams-thread](streams-thread.md): One thread for the busy connections, and a busy application that decodes for itself. **Partly replaced** by [one-pool](one-pool.md).
 - [structure](structure.md): A type for each role, the models' rules as assertions, two clocks, and what the whole legal range of the timers broke.
 - [stuck-applications](stuck-applications.md): An application that hangs.
 - [switchover](switchover.md): Swap the roles first, and hand over afterwards.
-- [taking-no-more](taking-no-more.md): A node takes on no more than it can finish.
+- [taking-no-more](taking-no-more.md): A node takes on no more than it can finish. **Partly replaced** by [one-policy](one-policy.md).
 - [testing-passes](testing-passes.md): The passes of outside tests.
 - [threat-model-attacked](threat-model-attacked.md): An attack on the threat model.
 - [triage](triage.md): Sorting packets by urgency was built, lost, and was removed.
 - [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
-- [two-disks](two-disks.md): Two disks, one log.
+- [two-disks](two-disks.md): Two disks, one log. **Partly replaced** by [proof-only](proof-only.md).
 - [unreplicated-commits](unreplicated-commits.md): A commit frees its messages only once it is replicated; and what else stood between the simulator and a million clean seeds.
 - [windows-of-one-packet](windows-of-one-packet.md): Goodput and sends in overload.
 - [witnesses-and-handshakes](witnesses-and-handshakes.md): Faults that strike while an association opens or closes.

@@ -1,5 +1,7 @@
 # A cut-off primary takes messages only for applications that it hears
 
+**Replaced** by [the seal](seal.md).
+
 A lone primary that has long heard neither its mate nor the arbiter may have lost its lineage. It goes on serving each application that it still hears, and ignores the peers of any other.
 So it SACKs nothing for an application that has moved on, and stops no call that is being served.
 

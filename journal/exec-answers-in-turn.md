@@ -1,5 +1,7 @@
 # `hitless exec`: a write that directly follows a read answers it
 
+**Replaced** by [receipts](exec-receipts.md).
+
 **Decision.** The library notes with each write which message its thread has just read. While every write of a program follows a read so, each read is finished by its own write.
 Only the reads that no write followed are held, and as many of the latest. Any other program keeps [the rule of counting](exec-unanswered-reads.md).
 

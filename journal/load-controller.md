@@ -1,5 +1,7 @@
 # One load controller, and what each thread is for
 
+**Replaced** by [one policy](one-policy.md) and [one pool](one-pool.md).
+
 **Decision.** `node::LoadController` alone decides who waits when there is too much to do, and the host only measures and carries out its `Pace`. Every kind of thread stays, because each does work that would hold up the loop for longer than the p99 allows.
 ThreadSanitizer runs a drill in `make test`.
 

@@ -1,5 +1,7 @@
 # One log and one state-machine thread, not one for each shard
 
+**Partly replaced.** There is still one log, but [shards](shards.md) change the state on several threads.
+
 **Decision.** There is one log and one thread that changes the state. That makes an application's commit atomic across associations at no
 cost, and lets one seed replay a whole run. Only packet I/O is spread over more cores, so that thread is the ceiling.
 

@@ -1,5 +1,7 @@
 # Who waits when there is too much
 
+**Partly replaced** by [one policy](one-policy.md).
+
 **Decision.** When there is too much to do, the peers' packets go first and the application's stream waits. That spreads the wait over all
 associations, and costs no peer its congestion window. Output also lingers for up to 25 ms then, so that messages share packets.
 

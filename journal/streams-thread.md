@@ -1,5 +1,7 @@
 # Who carries the bytes of the link and of the application
 
+**Partly replaced.** The gateway's connections are now served by [one pool](one-pool.md).
+
 **Decision.** A busy connection is lent to one thread, which does its encryption and its system calls in both directions. A quiet one stays with the loop, because waking a thread would cost
 more than the work. In the client library it is the other way round: a busy application decodes on its own thread, so that a message stays on one core.
 

@@ -1,5 +1,7 @@
 # A node takes on no more than it can finish
 
+**Partly replaced** by [one policy](one-policy.md).
+
 **Decision.** One measure, how long input waits, sets one allowance for every peer, and its associations share that as their windows. Applications' requests keep a share of the loop and of the link.
 A standby is dropped only by plain limits on what the peers wait for it, so nothing guesses between load and link any more.
 

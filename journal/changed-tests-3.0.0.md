@@ -13,9 +13,10 @@ It read the diffs, and ran only what is named here. It did not check the lists o
 | [format level](changed-tests-3.0.0-format-level.md) | True. What is deleted needed a mate or a library before 2.0.1. | The way back after a whole upgrade is given up, and not replaced. |
 | [checker](changed-tests-3.0.0-checker.md) | True. `check.cc` is more lenient in each listed case, and `ledger.py` has only gained findings. | The notice of a send that was rolled back is no longer checked for its stream, or for coming twice. Of the drills on disk, only four still run without adoption. |
 
-## Not yet checked by someone else
+## Health and addresses (not yet checked by another)
 
 - **The simulator's kernel now lets a gateway with adoption send from an address that it does not hold** (`tests/sim/site/segment.cc`). It used to drop all but probes. The real sockets allow it, and [DATA now needs it](one-source-address.md).
+- `sim.known_bug_takeover_in_a_storm` went from seed 1611, which was redrawn, to 1705. The mutant `any-peer-clears-a-machine-that-was-cut-off` and those of the files that moved to `src/health/` were aimed again, and not run.
 
 ## Changes that no list had
 

@@ -1,16 +1,16 @@
 # The verdict with 6,000 hosts that come and go
 
-With 6,000 hosts and 64,000 associations, of which one host a second leaves for 10 s, the pair now stays protected, and drains without `--force`.
+With 6,000 hosts and 64,000 associations, of which one host a second leaves for 10 s, the pair is now mostly protected, and mostly drains without `--force`.
 It is protected again 1.1 to 1.3 s after the standby's next trial begins, and so within 4.8 s of a repair. The rule behind most changes is that a peer which has left counts against nobody, however that first shows.
 
-The runs had real gateways on four cores of a busy machine, with 500 messages/s, one run for each figure.
+The runs had real gateways on four cores of a busy machine, with 500 messages/s, one run before and two after.
 
 | | before | now |
 | --- | --- | --- |
-| at rest | partly protected from the 15th second on, for good | protected in every sample of 40 s |
-| `drain` | refused for 7 exposed associations | done in 1.7 and 3.5 s |
+| at rest | partly protected from the 15th second on, for good | protected in every sample of 40 s in one run. In another, one association was exposed for about 16 s |
+| `drain` | refused for 7 exposed associations | done three times in 1.7 to 3.5 s, and refused once for that association |
 | from the trial until redundant | 5.8 to 10.2 s | 1.1 to 1.3 s |
-| from then until protected | never | at once |
+| from then until protected | never | 0 to 0.4 s |
 
 ## Why associations were exposed
 
@@ -32,7 +32,10 @@ A standby whose address is withheld counts as cut off, so afterwards every peer 
 
 A new primary also said "protected" for 50 ms after its mate had given way, since its own table was a round behind. It now inherits the doubt.
 
-**What is left.** The wait for the trial is 3.5 s of the 4.8. A held-down standby could probe from its address without holding it, and ask for a trial when that begins to work.
+**What is left.** The one exposed association is not traced. A guess is that its peer came back just after a heartbeat on one path was lost. `Paths::Suspect` then asks nothing, and a path that has failed six times waits 30 s for the next.
+The probes know that the peer answers that machine, so they could prompt the heartbeat.
+
+The wait for the trial is 3.5 s of the 4.8. A held-down standby could probe from its address without holding it, and ask for a trial when that begins to work.
 An idle primary uses 55% of a core at this size. The walks over the peers and the associations are likely most of that, and have not been profiled.
 
 **Tests.** `ThousandsOfPeers.*`.

@@ -16,7 +16,7 @@ constexpr double kGreatestLimit = 32 * kMiB;  // a period of 1.5 million message
 
 }  // namespace
 
-double LinkGauge::Fill(size_t backlog) const {
+double LinkGauge::FillByBytes(size_t backlog) const {
   return static_cast<double>(backlog) / std::clamp(acknowledged_per_period_, kLeastLimit, kGreatestLimit);
 }
 
@@ -30,8 +30,9 @@ void LinkGauge::OnAcknowledged(AwakeTime awake, size_t bytes) {
 Duration LinkGauge::Note(AwakeTime awake, const Reading& reading) {
   period_length_ = std::min(kShortestPeriod + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod);
   // One large message fills the backlog on any link. Only a slow one keeps it so.
-  period_.pressed |= Fill(reading.backlog) >= 0.5 && reading.delay >= period_length_ / 4;
-  period_.full |= Fill(reading.backlog) >= 1 && reading.delay >= period_length_ / 2;
+  period_.pressed |= FillByBytes(reading.backlog) >= 0.5 && reading.delay >= period_length_ / 4;
+  period_.full |= FillByBytes(reading.backlog) >= 1 && reading.delay >= period_length_ / 2;
+  lag_ = reading.awaits_admission ? std::min(Milliseconds(reading.delay) / Milliseconds(period_length_), 1.0) : 0;
   longest_commit_ = std::max(longest_commit_, reading.delay);
   if (awake - judged_at_ < period_length_) return 0s;
 
@@ -56,7 +57,7 @@ Duration LinkGauge::full_for() const {
 
 // They queue with the log, and one peer's window can be more than a thin link carries in the time that a commit has.
 bool LinkGauge::HasRoomForPacket(size_t queued) const {
-  return pressed_since_ == kNeverAwake || Fill(std::max(queued, period_.packet_bytes)) < 0.5;
+  return pressed_since_ == kNeverAwake || FillByBytes(std::max(queued, period_.packet_bytes)) < 0.5;
 }
 
 }  // namespace hitless::flow

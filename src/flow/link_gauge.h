@@ -16,6 +16,7 @@ class LinkGauge {
     size_t backlog = 0;
     Duration delay{};  // of its oldest batch
     Duration round_trip{};
+    bool awaits_admission = false;  // The mate has its snapshot, but output does not wait for it.
   };
 
   // A peer's round trip includes ours, and must stay under its least timeout, which may be 100 ms.
@@ -30,7 +31,9 @@ class LinkGauge {
   Duration Note(AwakeTime awake, const Reading& reading);
 
   // The Policy begins to hold back at a half, and stops the peers' packets at one.
-  double Fill(size_t backlog) const;
+  // A mate is admitted by its delay, and on a thin link the least limit in bytes is longer than that.
+  double Fill(size_t backlog) const { return std::max(FillByBytes(backlog), lag_); }
+  double FillByBytes(size_t backlog) const;
   // For one more that the mate is to send, if `queued` bytes of those wait for the link already.
   bool HasRoomForPacket(size_t queued) const;
 
@@ -54,6 +57,7 @@ class LinkGauge {
 
   Duration period_length_ = kShortestPeriod;  // in which the link should drain a full backlog
   double acknowledged_per_period_ = 0;        // bytes
+  double lag_ = 0;                            // in periods, of a mate that awaits admission
   AwakeTime acknowledged_at_;
   AwakeTime judged_at_;
   Period period_;

@@ -69,8 +69,10 @@ void MateFeed::EndTurn(bool gating) {
   follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
-  context_.counters.back_pressure +=
-      link_gauge_.Note(awake, {.backlog = gating ? backlog() : 0, .delay = Delay(), .round_trip = round_trip_});
+  context_.counters.back_pressure += link_gauge_.Note(awake, {.backlog = gating ? backlog() : 0,
+                                                              .delay = Delay(),
+                                                              .round_trip = round_trip_,
+                                                              .awaits_admission = !gating && follower_.has_snapshot()});
 }
 
 // An acknowledgement may be among what this node has yet to read.
@@ -133,7 +135,7 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Durati
           .network = session() ? std::optional(session_.network) : std::nullopt,
           .round_trip = round_trip_,
           .pressed_for = link_gauge_.pressed_for(),
-          .overfull = link_gauge_.Fill(backlog()) >= 1,
+          .overfull = link_gauge_.FillByBytes(backlog()) >= 1,
           .in_transit = delay - std::min(delay, context_.watch.AwakeSince(piece_carried_at_)),
           .packets_wait = link_gauge_.Blame(packets_wait)};
 }

@@ -203,5 +203,13 @@ TEST_F(Pressure, LargeMessagesThatEachFillAThinLinkForAMomentAreNoOverload) {
   }
 }
 
+TEST(LinkGauge, ThinLinkIsFullOnceItsDelayKeepsAMateOut) {
+  for (const bool awaits_admission : {false, true}) {
+    LinkGauge gauge(AwakeTime{});
+    gauge.Note(AwakeTime(1ms), {.delay = 70ms, .awaits_admission = awaits_admission});
+    EXPECT_EQ(gauge.Fill(50 * kKiB) >= 1, awaits_admission);
+  }
+}
+
 }  // namespace
 }  // namespace hitless::flow

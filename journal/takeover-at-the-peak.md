@@ -29,8 +29,8 @@ The last row is the floor. A quiet peer's timer restarts at each SACK that ackno
 | A few quiet associations had nothing outbound until 0.8 to 1.0 s. | By reading: the 4,096 that were swept first are 7 ms of this load, and the others went by id. A node that was behind took 8 in each *turn*, and not in each millisecond. | The order and the pace above. One with DATA to send goes at the full pace, even while the node is behind. |
 | 25,000 more lone SACKs than usual in the first 300 ms | Each association repeated its first SACK after 80 ms. | Not if its peer's DATA has come meanwhile. We did not measure that by itself. |
 
-We first lent the address only to a standby that was in sync. In one simulated storm on a thin link, of 160, the mate then never was admitted: it stayed just too far behind for 90 s.
-A mate that relays the peers' packets seems to slow them enough. So an overloaded link may keep a mate out whose address no peer uses. We did not look further.
+We first lent the address only to a standby that was in sync. In one simulated storm on a thin link, of 160, the mate then never was admitted. We blamed that rule, and were wrong: the change had only redrawn the seed, and another showed the same.
+The policy stopped the peers at a backlog of 128 KiB, its least limit. That was 190 ms of the link, and admission needs 75. For a mate that awaits admission the gauge now counts the delay too, and that seed's mate is in after 0.6 s.
 
 ## The bytes
 
@@ -47,6 +47,11 @@ Variable-length integers in those four facts would save 27 bytes, or 7% (compute
 
 ## What stands in the way
 
+**At 600,000 a second the cut is borne, and the rejoin is not.** In one run the cut's worst waits were 390 ms inbound and 255 outbound, and the rejoin's 1,570 and 740.
+
+- **The return of the address.** For 120 ms after it the peers resent a third of their chunks, 15,000 in all, which the run at 500,000 did not show. We have not found where they go: the new process's rings, or the 2 MiB of relays that may wait for a link whose window in that direction has never been used.
+  The busiest associations then stayed 1.5 s behind.
+- **A second later all packets go through the mate, both ways,** and the primary was overloaded again for 0.7 s.
 - **Sending.** A successor needs half as many packets again as in the steady state for 200 ms. At a load that fills the cores it cannot catch up.
 - **The successor begins with the pace of an idle node,** and reaches that of a heavy load after 40 to 65 ms. It could inherit the rate of the log.
 - **Any other loss of outbound DATA** on a quiet association costs our timeout, which is 300 ms at least, and was 700 ms on a node that was behind.

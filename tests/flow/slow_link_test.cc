@@ -120,7 +120,7 @@ TEST_F(Pressure, PeersDoNotWaitForSendsWhileTheyAloneFitTheLink) {
 TEST_F(Pressure, RequestsKeepASeventhHoweverMuchThePeersSend) {
   packet_rate_ = request_rate_ = 60'000;
   Run(3s);
-  EXPECT_NEAR(3000 * request_rate_ - requests_, 3000 * link_rate_ / 7, 3000 * 0.02 * link_rate_);
+  EXPECT_NEAR(3000 * request_rate_ - requests_, 3000 * link_rate_ / 7.0, 3000 * 0.02 * link_rate_);
 }
 
 TEST_F(Pressure, RequestsKeepTwoThirdsWhileWorkThatWasTakenOnWaitsLongForThem) {

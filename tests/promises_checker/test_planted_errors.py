@@ -21,7 +21,7 @@ from rig import FROM_SPOOL, RECEIVE, RECORD, UP  # noqa: E402
 Record = collections.namedtuple("Record", "time id aux conn len hash stream flags type name", defaults=[0] * 10)
 SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, LOST, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 10, 11, 13
 OPENING, RULE_BROKEN, SPOOL_RELEASED, EXITED_IN_ORDER, COMMIT_SEEN, WRITE_SEEN = 21, 24, 25, 26, 27, 28
-WIRE_ACK = 14
+WIRE_ACK, SPOOLED = 14, 18
 MAYBE_SEEN, LATE, NEVER_SENT, FRESH = 1, 2, 4, 32
 WHOLE_MESSAGE, FROM_GATEWAY = 3, 64
 CRASHED, STOPPED = 1, 2
@@ -311,6 +311,60 @@ def test_a_relayed_send_comes_back_to_its_sender_too_only_at_a_loss(sender, hold
         run.add(sender, LOST)
     run.add(holder, LOST)
     assert run.findings() - {"association_failed", "application_told_lost"} == {finding} - {None}
+
+
+@pytest.mark.parametrize(
+    "is_relayed, then, is_lost",
+    [(True, "dies", False), (False, "dies", True), (True, "is told", False), (True, "lives", True)],
+)
+def test_an_unaccepted_send_may_wait_for_the_seal_only_if_it_is_relayed(is_relayed, then, is_lost):
+    run = Run()
+    run.mode = "worker"
+    for log in "worker1", "worker2":
+        run.resume(log, hash=1)
+    sender = "worker2" if is_relayed else "worker1"
+    number = (1000 + int(sender[-1])) << 40
+    run.message(sender, SEND, number)
+    run.add(sender, COMMIT, aux=1)
+    for log in "worker1", "worker2":
+        run.add(log, LOST)
+    run.resume(sender, hash=1, flags=FRESH)
+    if then == "is told":  # No commit follows before the next generation.
+        run.message(sender, SEND_FAILED, number, flags=MAYBE_SEEN)
+    if then != "dies":
+        run.add(sender, DEPOSED)
+    run.resume("worker3" if then == "dies" else sender, hash=2, flags=FRESH)
+    assert ("out_never_accepted" in run.findings()) == is_lost
+
+
+@pytest.mark.parametrize("is_swapped", [False, True])
+def test_a_worker_that_is_offered_a_spool_comes_after_that_lineage(is_swapped):
+    run = Run()
+    run.mode = "worker"
+    run.resume("worker1", hash=3, flags=FRESH)
+    for number in 1, 2:
+        run.message("peer", SEND, number)
+    live, spooled = (2, 1) if is_swapped else (1, 2)
+    run.message("worker1", RECEIVE, live)
+    run.add("worker1", COMMIT, aux=1)
+    run.add("worker1", LOST)
+    run.resume("worker2", hash=2, flags=FRESH)
+    run.add("worker2", SPOOLED, name=LINEAGE)
+    run.message("worker2", RECEIVE, spooled, flags=FROM_SPOOL)
+    assert ("in_reordered" in run.findings()) == is_swapped
+
+
+@pytest.mark.parametrize("between", [[SPOOLED], [], [SPOOL_RELEASED, SPOOLED]])
+def test_a_spools_notice_comes_again_only_unreleased_and_in_another_reading(between):
+    run = Run()
+    run.resume("app")
+    run.message("app", SEND, 1)
+    run.fail("app")
+    for kinds in [SPOOLED], between:
+        for kind in kinds:
+            run.add("app", kind)
+        run.message("app", SEND_FAILED, 1, flags=FROM_SPOOL | MAYBE_SEEN)
+    assert ("send_listed_twice" in run.findings()) == (between != [SPOOLED])
 
 
 def die_with_the_lineage(run, successor_reads):

@@ -101,13 +101,16 @@ TEST_F(SilentOwner, GetsFlaggedWhatMayBeTheLastCopy) {
 // It has missed its deposition, and the twin has had the end of the association.
 class OwnerWhoseTwinHasTakenOver : public SilentOwner {
  protected:
-  void EndTheLineageUnder(Application& twin) {
+  void HaveAllCommittedBy(Application& twin) {
     a().End(id);
     Run();
     ASSERT_THAT(twin.Drain(), Contains(HasSubstr("accepted")));
     ASSERT_EQ(twin.Commit({}, "has all"), Status::kOk);
     Run();
     Kill(twin);
+  }
+  void EndTheLineageUnder(Application& twin) {
+    HaveAllCommittedBy(twin);
     const Bytes wal = a().replica->log;
     ColdStart();
     SpoolOnPrimary(wal, /*exact=*/false);
@@ -120,6 +123,19 @@ TEST_F(OwnerWhoseTwinHasTakenOver, DoesNotGetASendBackWhoseNoticeThatHasCommitte
   EXPECT_THAT(Wake(), IsEmpty());
   Run(300ms);
   EXPECT_THAT(owner.Drain(), ElementsAre("deposed", "resumed ''"));
+}
+
+// Only the absent machine knows of the deposition: the arbiter is not told, nor would a living twin be asked.
+// Fails with: it has come twice
+TEST_F(OwnerWhoseTwinHasTakenOver, KnownBugDoesNotGetThatSendBackWhileTheOldPrimaryIsAway) {
+  owner.silent = true;
+  HaveAllCommittedBy(StartOwner({.auto_commit = false}));
+  b().more_to_come = true;
+  ColdStart();
+  Run(600ms);
+  Wake();
+  Run(300ms);
+  EXPECT_THAT(owner.Drain(), Not(Contains(HasSubstr("accepted")))) << "it has come twice";
 }
 
 TEST_F(OwnerWhoseTwinHasTakenOver, IsNotToldOfAnOwnershipThatItHadNotTaken) {

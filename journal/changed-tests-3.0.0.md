@@ -13,7 +13,7 @@ It read the diffs, and ran only what is named here. It did not check the lists o
 | [format level](changed-tests-3.0.0-format-level.md) | True. What is deleted needed a mate or a library before 2.0.1. | The way back after a whole upgrade is given up, and not replaced. |
 | [checker](changed-tests-3.0.0-checker.md) | True. `check.cc` is more lenient in each listed case, and `ledger.py` has only gained findings. | The notice of a send that was rolled back is no longer checked for its stream, or for coming twice. Of the drills on disk, only four still run without adoption. |
 
-## Health and addresses (not yet checked by another)
+## Health and addresses ([checked](breaking-the-data-path.md#the-tests-that-have-changed-since-0b238558))
 
 - **The simulator's kernel now lets a gateway with adoption send from an address that it does not hold** (`tests/sim/site/segment.cc`). It used to drop all but probes. The real sockets allow it, and [DATA now needs it](one-source-address.md).
 - `sim.known_bug_takeover_in_a_storm` went from seed 1611, which was redrawn, to 1705. The mutant `any-peer-clears-a-machine-that-was-cut-off` and those of the files that moved to `src/health/` were aimed again, and not run.
@@ -58,7 +58,7 @@ Each row outside `hitless exec` that has gone has a test that shows the mend, or
 P121 and P102 are stronger, and P171 to P177 are new. P32, P70 and P114 are weaker, and say so: calls drop after a boot of both machines, a whole upgrade has no way back, and what a machine brings after it was given up is only exported.
 P87 is met by never coming. P52 and P149 no longer say that nothing is lost without a contract, or that a relay answers every request, and we left those to the check of `hitless exec`.
 
-## One pool of threads (not yet checked by another)
+## One pool of threads ([checked](breaking-the-data-path.md#the-tests-that-have-changed-since-0b238558))
 
 The threads `shards`, `packets`, `streams` and `clients` became [`pool`](one-pool.md), so the tests that stop them by name changed.
 
@@ -71,16 +71,16 @@ The threads `shards`, `packets`, `streams` and `clients` became [`pool`](one-poo
 | `StreamThreadTest.*` | `LoanTest.*`. A stream is no longer abandoned to its thread: the loop takes it back, and writes the rest. |
 | `PacketThreads.AnotherThreadHelpsOnlyWhenAllAreBehindAndTheLeaseHolds` | Gone with that rule. `PacketsWaitWhileALapsedLease...` covers the lease. |
 
-## The last wrong answers (not yet checked by another)
+## The last wrong answers ([checked](breaking-the-data-path.md#the-tests-that-have-changed-since-0b238558))
 
 They have [a list of their own](changed-tests-3.0.0-closing.md).
 
-## The proxy (not yet checked by another)
+## The proxy ([checked](breaking-the-data-path.md#the-tests-that-have-changed-since-0b238558))
 
 `tests/promises/proxied.py` first excused a killed backend's messages only at the end of each stream. Seed 2 failed on one that a paused primary had never confirmed, while it had got the next.
 The rule now reads the wire: a message is excused only if no SACK covered it. So a confirmed one at the end of a stream now counts as lost. The seed's records pass, and the rule finds the SACK for 100 of 100 delivered messages.
 
-## Runs in the mailbox (not yet checked by another)
+## Runs in the mailbox ([checked](breaking-the-data-path.md#the-tests-that-have-changed-since-0b238558))
 
 | before | now |
 | --- | --- |
@@ -89,7 +89,7 @@ The rule now reads the wire: a message is excused only if no SACK covered it. So
 | the fixture `interrupt` of `test_interruptions.py` raises in `from_native` | It raises in `all_from_native`, at the same moment. |
 | `LoanTest` reads `Send` frames of consecutive numbers | They skip a number, since the reader would otherwise gather them into one. |
 
-## The standby's forks and the takeover (not yet checked by another)
+## The standby's forks and the takeover ([checked](breaking-the-data-path.md#the-tests-that-have-changed-since-0b238558))
 
 | before | now |
 | --- | --- |
@@ -98,7 +98,7 @@ The rule now reads the wire: a message is excused only if no SACK covered it. So
 | `Snapshots.*` and the hostile peers refer every association that lacks its image | They restate it in the fork, as the node does. |
 | `Overheard.*` call `Tail::Sift(time)` | They call its three steps. |
 
-## One policy for overload (not yet checked by another)
+## One policy for overload ([checked](breaking-the-data-path.md#the-tests-that-have-changed-since-0b238558))
 
 The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `tests/flow/`.
 

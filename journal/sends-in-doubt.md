@@ -36,6 +36,8 @@ An owner that was silent moves to the next lineage one round trip later.
 
 ## What no design can remove
 
+*This proof [has been refuted](breaking-the-data-path.md#the-find-a-paused-twin-keeps-what-its-successor-has-committed), unless the twin and the arbiter are gone too.*
+
 A silent owner's *own* sends come back right after `Lost`, ahead of each `Down` and of `Resumed`. They are now flagged, unless the seal already shows that it was the last owner.
 
 Take two histories. In both, the owner hears nothing for a second, the standby has been dropped, the primary loses power and stays away, and its mate begins a new lineage. In the first, a twin took over in that second and committed a notice. In the second nothing happened.

@@ -75,16 +75,21 @@ The batch still doubles after a step with one effect, since a program may store 
 Seed 409 of `overlap.py` passed when it was played again, so I judged by the code, and the lead was right. A sole owner that had no live message counted as a witness in any lineage, though its checkpoint shows which it is of.
 `check.cc` now follows each tenure's checkpoint back to a fresh one. Where both tenures have had a message, it judges as before. A written history shows both sides: no finding across a lineage's end, and one within a lineage.
 
-## Open: commits that only a filling WAL has
+## Commits that only a filling WAL has
 
-This was found by reading, and has no test. A successor may reveal on a WAL that is still filling (`AndTakesOverServesFromAFillingWal*`). If its power then fails, the spool is the old primary's whole copy merged with that partial one.
-The partial copy has the commits, but only as delivery numbers, and never had the messages. So nothing takes them out of the older copy, unless the instance lives and reports them.
+This was found by reading, and a test then gave 100 committed messages again. A successor may reveal on a WAL that is still filling. If its power then fails, the spool is the old primary's whole copy merged with that partial one.
+The partial copy has the commits, but only as delivery numbers, and never had the messages. So nothing took them out of the older copy, unless the instance lived and reported them.
 
-Numbers will not do, since a spool has none, and deliveries overtake and are set aside. The plan:
+| option | outcome |
+| --- | --- |
+| Filter by the numbers. | Rejected. A spool has none, and deliveries overtake and are set aside. |
+| Confirm no commit until the WAL is whole. | Rejected. The application would stall for the size of the backlog. |
+| Name the messages by tags, as releases do. | Rejected. The association may have ended, and its tags are then somewhere in the backlog. |
+| **Each batch names what its commits consumed, by association id and TSN.** | Chosen. It is a signpost, and only while output relies on a WAL that is not whole. |
 
-1. While a WAL is relied on and not whole, each batch carries a signpost with the names of what `Store::consumed` has gained. That list still has every commit which the mate's disk lacks.
-2. `Recovery` gathers those names for a copy that never became whole, and `Extract` puts them into its `Origin`.
-3. `Reading` and the export leave them out, as they do `FinalCommits`, if no copy is of a later epoch.
+`Recovery` gathers the names, the spool's head carries them, and the reading and the export leave those messages out. The names of batches that had not been revealed count only if no copy is of a later epoch.
+Two limits remain. The head has room for 300,000 ranges, and beyond that the messages come again, flagged. And the count of a spool that has not been read includes them.
+The export's filter and the names of failure notices have no test of their own.
 
 ## What was run
 

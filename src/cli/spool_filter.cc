@@ -70,6 +70,10 @@ bool Supersedes(const spool::Index& later, const spool::Index& older) {
 }  // namespace
 
 bool SpoolFilter::LeavesOut(const mailbox::SpoolBlock& block, size_t item) const {
+  if (item < block.messages.size() &&
+      consumed_by_id_.HasMessage(block.association.id.value, block.messages[item].tsns.first)) {
+    return true;
+  }
   return released_.Has(block, item) || (last_state_ && !last_state_->Has(block, item));
 }
 
@@ -89,13 +93,16 @@ SpoolFilters::SpoolFilters(const host::Config& config, spool::Folder& folder, st
 
 SpoolFilter SpoolFilters::For(const spool::Index& index) const {
   mailbox::Releases dealt_with = releases_;
-  const spool::Origin* const origin = IsForOperator(index) ? nullptr : SelectAmongCopiesOf(index).FinalCommits();
-  if (origin != nullptr) {
-    mailbox::ReleasedNames committed = origin->last_committed;
+  mailbox::ReleasedNames by_id;
+  if (!IsForOperator(index)) {
+    const spool::Selection selection = SelectAmongCopiesOf(index);
+    by_id = selection.ConsumedInPartialCopies();
+    mailbox::ReleasedNames committed{.items = by_id.items};
+    if (const spool::Origin* const origin = selection.FinalCommits()) committed.AddAll(origin->last_committed);
     committed.lineage = index.label.lineage;
-    AddNames(index.label.application, committed, dealt_with);
+    if (!committed.empty()) AddNames(index.label.application, committed, dealt_with);
   }
-  return {spool::ReleaseFilter(dealt_with, index.label), LastStateAfter(index)};
+  return {spool::ReleaseFilter(dealt_with, index.label), LastStateAfter(index), std::move(by_id)};
 }
 
 bool SpoolFilters::MayBeStale(const spool::Index& index) const {

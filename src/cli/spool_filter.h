@@ -11,8 +11,11 @@ namespace hitless::cli {
 class SpoolFilter {
  public:
   // `last_state` has all that the lineage held at its end, if this spool is an older copy.
-  SpoolFilter(spool::ReleaseFilter released, std::optional<spool::ReleaseFilter> last_state)
-      : released_(std::move(released)), last_state_(std::move(last_state)) {}
+  SpoolFilter(spool::ReleaseFilter released, std::optional<spool::ReleaseFilter> last_state,
+              mailbox::ReleasedNames consumed_by_id)
+      : released_(std::move(released)),
+        last_state_(std::move(last_state)),
+        consumed_by_id_(std::move(consumed_by_id)) {}
 
   // Of a block without fragments.
   bool LeavesOut(const mailbox::SpoolBlock& block, size_t item) const;
@@ -21,6 +24,7 @@ class SpoolFilter {
  private:
   spool::ReleaseFilter released_;
   std::optional<spool::ReleaseFilter> last_state_;
+  mailbox::ReleasedNames consumed_by_id_;  // see spool::ConsumedById
 };
 
 // What the running gateway and this disk's other spools know of a spool's items.

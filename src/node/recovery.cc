@@ -2,7 +2,22 @@
 
 #include <fmt/core.h>
 
+#include "node/signposts.h"
+
 namespace hitless::node {
+namespace {
+
+void GatherNamedCommits(const replication::WalBatch& batch, spool::NamedCommits& commits) {
+  ByteView signposts = batch.signposts;
+  while (const auto raw = TakeRecord(signposts)) {
+    std::optional<CommitsNamed> named = DecodeRecordAs<CommitsNamed>(*raw);
+    if (named && named->consumed.IsWellFormed())
+      commits.Add({batch.epoch, batch.index.value}, std::move(named->application), std::move(named->consumed));
+  }
+  commits.OnRevealed(batch.revealed);
+}
+
+}  // namespace
 
 void Recovery::Read(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as) {
   if (reader_ && segment_ != segment) EndSegment();
@@ -52,6 +67,7 @@ void Recovery::Take(const replication::WalBatch& batch) {
   if (!batch.has_stamp()) return;
   found.remains.epoch = found.replica->epoch = batch.epoch;
   found.replica->mailboxes.StampCommits(batch.index.value);
+  if (!found.replica->whole) GatherNamedCommits(batch, found.replica->named_commits);
   found.remains.reach = {batch.epoch, batch.index.value};
 }
 

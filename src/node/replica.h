@@ -5,6 +5,7 @@
 #include "mailbox/store.h"
 #include "sctp/state/store.h"
 #include "spool/deletions.h"
+#include "spool/named_commits.h"
 #include "spool/wal_reach.h"
 
 namespace hitless::node {
@@ -95,8 +96,9 @@ struct Replica {
   std::optional<uint64_t> loss_ends_at;  // as in spool::Head
   // How far the log is known to have been revealed. If this is not whole, only what was revealed without it counts.
   LogStamp revealed;
-  spool::Deletions deletions;      // until it is whole
-  sctp::Orphans restated_orphans;  // by the snapshot that is under way
+  spool::Deletions deletions;         // until it is whole
+  spool::NamedCommits named_commits;  // likewise, if it is read from a WAL
+  sctp::Orphans restated_orphans;     // by the snapshot that is under way
   // Of the log that its last fact came from.
   Lineage lineage;
   Epoch epoch;

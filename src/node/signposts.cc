@@ -1,5 +1,7 @@
 #include "node/signposts.h"
 
+#include "base/overloaded.h"
+
 namespace hitless::node {
 namespace {
 
@@ -14,6 +16,15 @@ mailbox::DeliveryNumber ConsumedThrough(const mailbox::Mailbox& mailbox) {
   return oldest ? mailbox::DeliveryNumber{oldest->value - 1} : mailbox.position().committed;
 }
 
+void NoteConsumed(const mailbox::Store::Consumed& commit, mailbox::ReleasedNames& names) {
+  const Overloaded note{
+      [&](const mailbox::Received& message) { names.AddMessage(message.association.value, message.tsns); },
+      [&](const mailbox::SendFailed& failed) { names.AddItem(mailbox::DigestOfSend(failed.association, failed.send)); },
+      [](const auto&) {}};
+  for (const mailbox::Stretch& stretch : commit.deliveries)
+    stretch.Each([&](mailbox::DeliveryNumber, const mailbox::Delivery& delivery) { delivery.Visit(note); });
+}
+
 }  // namespace
 
 void Signposts::BeginSegment() {
@@ -22,6 +33,7 @@ void Signposts::BeginSegment() {
   new_names_.clear();
   repeated_.clear();
   standings_due_at_ = turn_due_at_ = 0;
+  commits_named_through_ = 0;
 }
 
 void Signposts::OnRestated(const sctp::Fact& fact) {
@@ -78,9 +90,23 @@ void Signposts::NameOthersInTurn(size_t offset) {
   turn_due_at_ = std::max(turn_due_at_, offset);
 }
 
+// The store still has every commit that no disk has, so the first call finds all that the mate's disk lacks.
+void Signposts::NameCommitsThrough(uint64_t index) {
+  const uint64_t named = std::exchange(commits_named_through_, index);
+  for (const auto& [application, mailbox] : replica_.mailboxes.mailboxes()) {
+    CommitsNamed signpost{application};
+    for (const mailbox::Store::Consumed& commit : replica_.mailboxes.consumed()) {
+      if (commit.mailbox == &mailbox && commit.index > named && commit.index <= index)
+        NoteConsumed(commit, signpost.consumed);
+    }
+    if (!signpost.consumed.empty()) AppendRecord(named_commits_, signpost);
+  }
+}
+
 ByteView Signposts::OfBatch(size_t offset, size_t facts) {
   encoded_.clear();
   AddStandings(offset + facts);
+  Append(encoded_, std::exchange(named_commits_, {}));
   NameOthersInTurn(offset + facts);
   // Only now is it known where the batch with the latest facts has ended.
   if (!repeated_.empty() && repeated_.back().until_offset == 0)

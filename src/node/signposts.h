@@ -6,7 +6,7 @@
 
 // A fact makes sense only after the facts before it. A message's fact, for one, has neither its association's tags nor
 // its place in the mailbox. So the WAL's batches also carry *signposts*, from which node::Salvage learns those if the
-// disk has destroyed earlier batches. Nothing else reads them.
+// disk has destroyed earlier batches, and node::Recovery what a WAL lacks that never became whole.
 namespace hitless::node {
 
 struct AssociationNamed {
@@ -25,7 +25,15 @@ struct MailboxStanding {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.consumed, self.last); }
 };
 
-using Signpost = std::variant<AssociationNamed, MailboxStanding>;
+// Of commits up to the end of its batch, while output relies on a WAL that is filling: see spool::ConsumedById.
+struct CommitsNamed {
+  static constexpr uint8_t kType = 3;
+  std::string application;
+  mailbox::ReleasedNames consumed;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.consumed); }
+};
+
+using Signpost = std::variant<AssociationNamed, MailboxStanding, CommitsNamed>;
 
 // Writes those of one segment.
 class Signposts {
@@ -39,6 +47,8 @@ class Signposts {
   // The same for images, in two steps. The first is for a fork, and an association that is up.
   void Name(const sctp::Tcb& tcb, Bytes& names) const;
   void Add(ByteView names) { Append(new_names_, names); }
+  // For the next batch, which ends at that index of the log.
+  void NameCommitsThrough(uint64_t index);
   // For the batch that begins at `offset`, and has so many bytes of facts. They are valid until the next call.
   ByteView OfBatch(size_t offset, size_t facts);
 
@@ -63,6 +73,8 @@ class Signposts {
   size_t standings_due_at_ = 0;
   AssociationId named_in_turn_;
   size_t turn_due_at_ = 0;
+  uint64_t commits_named_through_ = 0;
+  Bytes named_commits_;
   Bytes encoded_;
 };
 

@@ -37,6 +37,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     order.copies.back().loss_ends_at = copy->loss_ends_at;
     order.copies.back().revealed = copy->revealed;
     order.copies.back().deletions = &copy->deletions;
+    order.copies.back().named_commits = &copy->named_commits;
     consignment.bytes += order.copies.back().bytes();
   }
   coordinator_.Hand(std::move(order));

@@ -58,6 +58,7 @@ Extract::Extract(Copy copy, const std::string& application)
   head_.index = copy_.index();
   head_.loss_ends_at = copy_.loss_ends_at;
   head_.origin = {NamesOfMailboxes(copy_), releases.keepers(), releases.seals().all(), position.offered};
+  if (copy_.is_partial && copy_.named_commits) head_.origin->consumed_by_id = copy_.named_commits->Of(application);
   head_.origin->revealed = copy_.revealed;
   head_.origin->owners = OwnersIn(position, copy_.epoch);
   if (copy_.mailboxes->Find(application) == nullptr) return;

@@ -27,6 +27,7 @@ struct Copy {
   std::optional<uint64_t> loss_ends_at;
   LogStamp revealed;  // as in Origin
   const Deletions* deletions = nullptr;
+  const NamedCommits* named_commits = nullptr;
 
   uint64_t branch() const { return associations->first_since_wal().value; }
   uint64_t index() const { return mailboxes->last_stamp(); }

@@ -5,6 +5,7 @@
 #include "base/removal.h"
 #include "mailbox/spool_releases.h"
 #include "spool/folder.h"
+#include "spool/named_commits.h"
 #include "spool/wal_reach.h"
 
 // A spool on the disk is ID.spool, which has the same name on every machine that has a copy of it.
@@ -55,10 +56,11 @@ struct Origin {
   mailbox::SpoolCount last_committed_count;
   mailbox::Owners owners;
   LogStamp revealed;  // as in node::Replica. Zero if that is not known.
+  ConsumedById consumed_by_id;
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.applications, self.keepers, self.seals, self.offered, self.last_committed, self.last_committed_count,
-          self.owners, self.revealed);
+          self.owners, self.revealed, self.consumed_by_id);
   }
 };
 

@@ -91,6 +91,8 @@ void Reading::BeginMerge(const Selection& selection, RequestNumber accepted) {
   }
   for (const Spool* spool : selection.superseded) superseded_.push_back(DigestOf(Mark::kRead, spool->id()));
   for (const SpoolId id : selection.replaced) superseded_.push_back(DigestOf(Mark::kRead, id));
+  consumed_by_id_ = selection.ConsumedInPartialCopies();
+  given_sends_.insert(consumed_by_id_.items.begin(), consumed_by_id_.items.end());
   const Origin* const origin = selection.FinalCommits();
   if (origin == nullptr) return;
   committed_messages_.messages = origin->last_committed.messages;
@@ -206,7 +208,7 @@ void Reading::TakeMessage(const sctp::AssociationInfo& association, const mailbo
   const uint64_t tags = association.tags();
   const sctp::Tsn first = message.tsns.first;
   if (released_.HasMessage(tags, first) || committed_messages_.HasMessage(tags, first)) return;
-  if (given_messages_.HasMessage(tags, first)) return;
+  if (given_messages_.HasMessage(tags, first) || consumed_by_id_.HasMessage(association.id.value, first)) return;
   if (!given_messages_.empty() && given_messages_.messages.front().tags != tags) given_messages_ = {};
   given_messages_.AddMessage(tags, message.tsns);
   BlockFor(association, /*is_message=*/true, out).messages.push_back(message);

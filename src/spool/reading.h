@@ -67,6 +67,7 @@ class Reading {
   std::vector<SpoolDigest> superseded_;  // A release of all names these too.
   // What the latest copy's last commits have consumed.
   mailbox::ReleasedNames committed_messages_;
+  mailbox::ReleasedNames consumed_by_id_;  // in the partial copies
   mailbox::FragmentJoiner joiner_;
   // What this pass has given.
   mailbox::ReleasedNames given_messages_;               // of the present association

@@ -88,6 +88,17 @@ const Origin* Selection::FinalCommits() const {
   return &*HeadOf(*whole).origin;
 }
 
+mailbox::ReleasedNames Selection::ConsumedInPartialCopies() const {
+  mailbox::ReleasedNames names;
+  for (const Spool* spool : given) {
+    const std::optional<Origin>& origin = HeadOf(*spool).origin;
+    if (!origin) continue;
+    names.AddAll(origin->consumed_by_id.revealed);
+    if (spool->index.label.epoch == reach.epoch) names.AddAll(origin->consumed_by_id.latest);
+  }
+  return names;
+}
+
 bool Selection::IsEmpty() const {
   // One leftover makes no message.
   if (given.size() == 1 && given.front()->index.is_leftover()) return true;

@@ -18,6 +18,8 @@ struct Selection {
   bool IsEmpty() const;
   // The last commits of the whole copy hold, since nobody went on from an earlier place. Null if somebody may have.
   const Origin* FinalCommits() const;
+  // What the partial copies' commits have consumed, as in ConsumedById.
+  mailbox::ReleasedNames ConsumedInPartialCopies() const;
 
   std::vector<const Spool*> given;       // the latest first
   std::vector<const Spool*> superseded;  // likewise

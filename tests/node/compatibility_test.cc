@@ -85,7 +85,7 @@ TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::frame::FromGateway>,
             (LeastSizes{{32, 27}, {33, 5},  {34, 77}, {35, 49}, {36, 4},  {37, 8},  {38, 16}, {39, 60}, {40, 43},
                         {41, 44}, {42, 77}, {47, 17}, {48, 17}, {49, 33}, {50, 40}, {51, 0},  {52, 59}, {53, 14},
-                        {54, 9},  {55, 4},  {60, 8},  {61, 16}, {62, 33}, {63, 9},  {64, 9}}));
+                        {54, 9},  {55, 4},  {60, 8},  {61, 16}, {62, 33}, {63, 9},  {64, 9},  {65, 33}}));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "../sim/world/spool_folder.h"
+#include "base/record_stream.h"
 #include "small_pair.h"
 #include "spool/shelf.h"
 
@@ -38,6 +39,27 @@ class NodesWithShelves : public ::testing::Test, private EventLog {
     spool::Shelf& shelf = shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
     shelf.Execute(spool::Inspect{});
     shelf.Execute(views_[Index(side)]);
+  }
+
+  // What a new instance of "echo" is given of the spool that the primary offers it.
+  size_t ReadMessagesOfSpool() {
+    spool::Shelf& shelf = *shelves_[Index(primary())];
+    const Lineage lineage = shelf.TakeReport().decisions.offers.at("echo");
+    shelf.Execute(spool::Request{{1}, "echo", mailbox::frame::OpenSpool{.instance = {99}, .lineage = lineage}});
+    size_t messages = 0;
+    for (bool has_ended = false; !has_ended; shelf.Step()) {
+      for (const spool::Report::Answer& answer : shelf.TakeReport().answers) {
+        RecordStream records(answer.bytes.size());
+        records.Feed(answer.bytes);
+        const auto frame = DecodeRecord<mailbox::frame::FromGateway>(records.Next().value()).value();
+        if (const auto* const read = std::get_if<mailbox::frame::SpoolBlocks>(&frame)) {
+          for (const mailbox::SpoolBlock& block : read->blocks) messages += block.messages.size();
+          has_ended = read->is_last;
+        }
+        if (!has_ended) shelf.Execute(spool::Request{{1}, "echo", mailbox::frame::ReadSpool{}});
+      }
+    }
+    return messages;
   }
 
   Side primary() const { return pair.node(Side::kA).role() == Role::kPrimary ? Side::kA : Side::kB; }

@@ -47,11 +47,12 @@ Variable-length integers in those four facts would save 27 bytes, or 7% (compute
 
 ## What stands in the way
 
-**At 600,000 a second the cut is borne, and the rejoin is not.** In one run the cut's worst waits were 390 ms inbound and 255 outbound, and the rejoin's 1,570 and 740.
+**At 600,000 a second the cut is borne, and the rejoin is not.** In two runs the cut's worst waits were about 400 ms, and the rejoin's 1,570 and 650.
 
-- **The return of the address.** For 120 ms after it the peers resent a third of their chunks, 15,000 in all, which the run at 500,000 did not show. We have not found where they go: the new process's rings, or the 2 MiB of relays that may wait for a link whose window in that direction has never been used.
-  The busiest associations then stayed 1.5 s behind.
-- **A second later all packets go through the mate, both ways,** and the primary was overloaded again for 0.7 s.
+- **The return of the address.** For 120 ms after it the peers resent a third of their chunks, 15,000 in all, which the run at 500,000 did not show. In the second run the mate's `packets_shed` was 6,627, all from those first moments.
+  `Link::HasRoom` lets 2 MiB of relays wait, which is 20 ms of this load, and the link's window in that direction has never been used (inferred). The busiest associations then stay behind for a second.
+  **This is the next thing to mend:** state that limit as a time, or keep what does not fit in `missed_`, or start the window wider. A larger fixed limit would hold up the acknowledgements on a thin link.
+- **A second later all packets go through the mate, both ways,** and in the first run the primary was overloaded again for 0.7 s.
 - **Sending.** A successor needs half as many packets again as in the steady state for 200 ms. At a load that fills the cores it cannot catch up.
 - **The successor begins with the pace of an idle node,** and reaches that of a heavy load after 40 to 65 ms. It could inherit the rate of the log.
 - **Any other loss of outbound DATA** on a quiet association costs our timeout, which is 300 ms at least, and was 700 ms on a node that was behind.

@@ -62,3 +62,12 @@ All of it on one machine that a dozen builds shared.
 | `workloads/proxy-rated.toml` for 8 s | **The p99 misses 10 ms:** 43 ms on four cores, and 23 ms on six. The rated load without the proxy had from 20 to 165 ms there. |
 
 A message costs 26 to 30 µs of the processor, against 16 without the proxy, since it crosses SCTP, the log and the gate twice. The proxy's own thread takes a fifth of a core. It is the primary's loop that is full.
+
+**A bug that only osmo-stp showed.** At a forced drain it saw one leg close first, and sent a DUNA on the other. The announcements of an M3UA backend that is being left are now dropped; its successor makes those that are true.
+
+## Tests that changed after a failure (not yet checked by another)
+
+- On a noisy wire, the simulator lets a peer outlive its leg if a new leg has its source port. In seeds 10889, 22445, 22516 and 22768 the backend's ABORT was lost, and the peer was moved.
+- The SIP client of `tests/proxy/` dials again if its kernel still holds its port. It used to crash.
+
+**Open.** `--class proxy --seed 31431`, on a build just before f58302dc: a peer's association ended without a cause, under single faults. It has not been examined.

@@ -24,7 +24,7 @@ ANSWER_AFTER_S = 0.1  # So some requests are open at any moment.
 COMMANDS = (
     f"osmo-stp -c {FOLDER}/stp.cfg",
     f"freeDiameterd -q -q -q -c {FOLDER}/{ADDRESS}.diameter",
-    f"kamailio -DD -E -m 16 -f {FOLDER}/{ADDRESS}.kamailio -Y /run",
+    f"kamailio -DD -E -m 16 -f {FOLDER}/{ADDRESS}.kamailio -Y /mnt",
 )
 
 
@@ -46,7 +46,7 @@ def start():
 def main():
     door = sockets.Socket()
     door.listen(ADDRESS, SERVER_PORT)
-    subprocess.run("busybox mount -t tmpfs none /run".split(), check=True)
+    subprocess.run("busybox mount -t tmpfs none /mnt".split(), check=True)
     programs = start()
     while True:
         timeout = max(answers[0][0] - time.monotonic(), 0) if answers else None

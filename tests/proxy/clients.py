@@ -5,6 +5,7 @@
 It obeys `open`, `start`, `stop` and `report` on its input, and answers each with a line of JSON.
 """
 
+import errno
 import re
 import select
 import sys
@@ -41,7 +42,13 @@ class Sip(links.Relay):
     def send_next(self):
         if not self.phone or self.phone.socket.raw not in links.links:
             self.phone and self.phone.socket.close()
-            self.phone = Phone(self, links.Link.dial(self.port, self.port + 2000))
+            self.phone = None
+            try:
+                self.phone = Phone(self, links.Link.dial(self.port, self.port + 2000))
+            except OSError as error:  # The kernel keeps the port until the last association has closed.
+                if error.errno == errno.EADDRINUSE:
+                    return
+                raise
             self.dials += 1
         try:
             super().send_next()

@@ -70,4 +70,5 @@ A message costs 26 to 30 µs of the processor, against 16 without the proxy, sin
 - On a noisy wire, the simulator lets a peer outlive its leg if a new leg has its source port. In seeds 10889, 22445, 22516 and 22768 the backend's ABORT was lost, and the peer was moved.
 - The SIP client of `tests/proxy/` dials again if its kernel still holds its port. It used to crash.
 
-**Open.** `--class proxy --seed 31431`, on a build just before f58302dc: a peer's association ended without a cause, under single faults. It has not been examined.
+**Open.** That DUNA still came in one of five runs afterwards, by a way that we have not found. And in `--class proxy --seed 31431`, on a build just before f58302dc, a standby sent the refusal of an INIT after a pause of 1.2 s.
+The peer had meanwhile connected with the same tag, so it took that ABORT.

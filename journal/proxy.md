@@ -64,11 +64,14 @@ All of it on one machine that a dozen builds shared.
 A message costs 26 to 30 µs of the processor, against 16 without the proxy, since it crosses SCTP, the log and the gate twice. The proxy's own thread takes a fifth of a core. It is the primary's loop that is full.
 
 **A bug that only osmo-stp showed.** At a forced drain it saw one leg close first, and sent a DUNA on the other. The announcements of an M3UA backend that is being left are now dropped; its successor makes those that are true.
+That first mend missed the DUNA itself, which `Classify` calls a *doubt* and not an announcement. It passed four runs of five only because osmo-stp mostly sees all the legs close at once. We had guessed at races with the new backend.
+Doubts are now dropped too, from the moment at which the backend sheds its peers. The price: a true DUNA of that moment is lost, and the peer learns it from the new backend's answer to its next message or audit.
 
 ## Tests that changed after a failure (not yet checked by another)
 
 - On a noisy wire, the simulator lets a peer outlive its leg if a new leg has its source port. In seeds 10889, 22445, 22516 and 22768 the backend's ABORT was lost, and the peer was moved.
 - The SIP client of `tests/proxy/` dials again if its kernel still holds its port. It used to crash.
 
-**Open.** That DUNA still came in one of five runs afterwards, by a way that we have not found. And in `--class proxy --seed 31431`, on a build just before f58302dc, a standby sent the refusal of an INIT after a pause of 1.2 s.
+**Open.** In `--class proxy --seed 31431`, on a build just before f58302dc, a standby sent the refusal of an INIT after a pause of 1.2 s.
 The peer had meanwhile connected with the same tag, so it took that ABORT.
+Found by reading, and not yet shown: the proxy does not order its replays by `Replay::MustFollow`, as `hitless exec` does. So the replay of an ASP that has gone inactive could override the active one, if it comes later.

@@ -1,5 +1,6 @@
 #include "proxy/bridge.h"
 
+#include "proxy/routing_news.h"
 #include "replay/contract.h"
 
 namespace hitless::proxy {
@@ -256,10 +257,9 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
       GiveUp("its new backend serves other identities or areas than it was told");
     if (verdict != kPass) return Flow::kPassed;
   }
-  // A backend that we leave announces the loss of its other peers, which are only moving too.
-  if (leaving_ != Leaving::kNo && ProtocolOf(message) == exec::Protocol::kM3ua &&
-      exec::Classify(exec::Protocol::kM3ua, message.payload).kind == exec::Move::Kind::kAnnouncement)
-    return Flow::kPassed;
+  // A backend that we leave announces the loss of its other peers, which are only moving too. They may be a step ahead.
+  const bool is_left = leaving_ != Leaving::kNo || (chosen_ && chosen_->sheds_peers());
+  if (is_left && IsRoutingNews(ProtocolOf(message), message.payload)) return Flow::kPassed;
   if (!owed_.empty()) owed_.OnReceipt(Contract{}.KeyOfWrite(ProtocolOf(message), 0, message.payload));
   const client::MessageName name = message.name;
   if (!reaches_peer) {

@@ -112,3 +112,7 @@ The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `t
 | `RequestsYield*`, `CommitsLeaveASend*` | Requests keep a seventh, and not a third, until their sends are 100 ms behind. |
 | `PeerThatLeavesOurDataUnanswered*` | The same in `Window.*`, with a real engine, but it no longer checks that the window narrows after the answer. |
 | Tests of SCTP that reported a long wait | They set the narrowest allowance at once. |
+
+## A living twin tells of the deposition
+
+`PausedOwner.KeepsWhatMayBeTheLastCopy*` with a twin demanded the very repeat that [is now mended](sends-in-doubt.md#a-living-twin-tells-of-the-deposition). Its twin now dies first, and its assertions are the same. `OwnerWithALivingSuccessor.*` has the living twin. Nobody else has checked this yet.

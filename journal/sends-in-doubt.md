@@ -34,6 +34,23 @@ A copy that is not sealed never makes the library drop a send: a deposed primary
 Those notices come with the spool, or after `Resumed`, and wait while the spool waits for a machine. If the sealed spool is later destroyed on both disks, they are lost with it, and that is told as `damaged`.
 An owner that was silent moves to the next lineage one round trip later.
 
+## A living twin tells of the deposition
+
+[The outside check](breaking-the-data-path.md#the-find-a-paused-twin-keeps-what-its-successor-has-committed) found a paused owner that kept what its living twin had committed. The only copy that showed its deposition was on the absent machine.
+
+| option | outcome |
+| --- | --- |
+| Hold a silent owner's buffered messages until the seal. | Rejected. Every owner is silent over a cold start. The messages stand ahead of `Lost` and `Resumed`, so new calls would wait too, or the promised order would break. |
+| Compare generations. | Wrong guess. They grow only for workers, and one seat can pass on while the others keep theirs. |
+| Take a higher accepted request as proof of a later owner. | Rejected. After a rollback an earlier owner can have one, and the last owner would then drop the last copies. |
+| **The twin names its predecessor.** | Chosen. `Attached` gives it that name and that owner's last request, and has passed the gate. So the evidence is exact, and equals the `Deposed` that was missed. |
+| A lone primary records each deposition in the arbiter. | Not built. It is what would mend the rest. |
+
+The twin gives this `Succession` to a later lineage's primary, in the place that its `CommitReport` takes once there is a spool. So the gateway and the frames are unchanged, and an older reader skips it as too short.
+The silent owner asks for the reports together with `AskKept`, which costs one more round trip for each other instance. It waits for nobody. My first version asked only after `Kept`, and so cost an owner without a twin a round trip too.
+
+The repeat remains for workers, and if the direct successor has died, has since succeeded someone else, reports after the question, or is offered an earlier lineage's spool. An owner that woke before the new primary began races with its twin.
+
 ## What no design can remove
 
 *This proof [has been refuted](breaking-the-data-path.md#the-find-a-paused-twin-keeps-what-its-successor-has-committed), unless the twin and the arbiter are gone too.*

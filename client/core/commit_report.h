@@ -21,6 +21,17 @@ struct Tenure {
   }
 };
 
+// That one sole owner has taken over from another. While no spool is on offer it is reported in place of a
+// CommitReport, for a predecessor that has missed its deposition. It is shorter than any of those.
+struct Succession {
+  mailbox::InstanceId predecessor;
+  RequestNumber last_request;  // of the predecessor, that was carried out
+  Epoch epoch;                 // the latest that the successor has known
+
+  friend bool operator==(const Succession&, const Succession&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.predecessor, self.last_request, self.epoch); }
+};
+
 // Of the table, by a commit that was not seen accepted.
 struct OpenChanges {
   RequestNumber request;

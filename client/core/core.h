@@ -79,7 +79,7 @@ class Core {
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
   void ReportRefusal(size_t endpoint, const std::string& reason);
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
-  void OnKept(Instant now, const frame::Kept& answer);
+  void OnLastWord(Instant now, Link& link, const auto& answer);
   void HoldWhatIsInDoubt();
   void FollowLineages(Instant now);
   bool HasEnded(const Lineage& lineage) const;

@@ -11,7 +11,28 @@ constexpr Duration kBetweenRounds = 50ms;
 
 }  // namespace
 
+void Reporter::NoteSuccession(const Session& session) {
+  const std::optional<Succession> succession = session.succession();
+  if (!succession) return;
+  const std::pair latest(session.lineage(), *succession);
+  if (std::exchange(succession_, latest) != latest) succession_told_on_.clear();
+}
+
+// The gateway keeps one report for each connection, and only that for an earlier lineage's spool may be replaced.
+void Reporter::ReportSuccession(Link& link, std::optional<uint64_t>& told_on) {
+  if (!succession_ || !link.role().serving || link.role().lineage == succession_->first) return;
+  if (const std::optional<Lineage>& offer = link.role().spool) {
+    const bool is_earlier = offer->first_epoch < succession_->first.first_epoch;
+    told_on = is_earlier ? std::nullopt : std::optional(link.connection());
+  } else if (std::exchange(told_on, link.connection()) != link.connection()) {
+    frame::ReportCommits given{succession_->first};
+    Encoder{given.report}(succession_->second);
+    AppendRecord(link.output(), given);
+  }
+}
+
 void Reporter::OnDeposed(const Session& owner) {
+  NoteSuccession(owner);
   if (deposals_.empty() || deposals_.back().first != owner.lineage()) deposals_.emplace_back(owner.lineage(), Tenure{});
   Tenure& last = deposals_.back().second;
   const bool had_state = std::exchange(last, owner.tenure()).has_state;
@@ -36,8 +57,10 @@ void Reporter::Flush(Instant now, std::span<Link> links) {
   const auto awaits_application = [&](const Link& link) { return link.role().spool && IsOpen(*link.role().spool); };
   WatchApplication(now, std::ranges::any_of(links, awaits_application));
   given_.resize(links.size());
+  succession_told_on_.resize(links.size());
   for (size_t endpoint = 0; endpoint < links.size(); ++endpoint) {
     Link& link = links[endpoint];
+    ReportSuccession(link, succession_told_on_[endpoint]);
     const std::optional<Lineage>& offer = link.role().spool;
     const Given due{link.generation(), offer, offer && (has_hung_ || !IsOpen(*offer)),
                     offer && inbox_.HasOwnWaitingOf(*offer)};

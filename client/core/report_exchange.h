@@ -7,11 +7,13 @@ namespace hitless::client {
 
 // Gives this instance's CommitReport to each primary that offers a spool. The spool's reader waits until that is final:
 // until the application has worked off what the library had of that lineage, or has hung over it.
+// A later lineage's primary that offers none yet is given this instance's last Succession.
 class Reporter {
  public:
   Reporter(Inbox& inbox, const std::deque<LostOwnership>& losses, LastCopies& last_copies)
       : inbox_(inbox), losses_(losses), last_copies_(last_copies) {}
 
+  void NoteSuccession(const Session& session);
   void OnDeposed(const Session& owner);
   void Flush(Instant now, std::span<Link> links);
   CommitReport ReportOn(const Lineage& lineage) const;
@@ -26,6 +28,7 @@ class Reporter {
     friend bool operator==(const Given&, const Given&) = default;
   };
 
+  void ReportSuccession(Link& link, std::optional<uint64_t>& told_on);
   // Whether the application has yet to receive its Lost, and may commit more, or the notices that follow that.
   bool IsOpen(const Lineage& lineage) const;
   void WatchApplication(Instant now, bool is_awaited);
@@ -38,6 +41,8 @@ class Reporter {
   Instant idle_since_ = kNever;                      // while a spool waits for it
   bool has_hung_ = false;
   std::vector<Given> given_;  // by link
+  std::optional<std::pair<Lineage, Succession>> succession_;
+  std::vector<std::optional<uint64_t>> succession_told_on_;  // by link: the connection
 };
 
 // Fetches the other instances' reports for one reading of a spool, one at a time.

@@ -32,6 +32,7 @@ class SpoolReader {
   // Its log may or may not have the open releases. Only to record them again gives a true answer.
   void OnLineageEnded(RequestNumber accepted);
   void OnOwnershipEnded();
+  void NoteSuccession(const Session& session) { reporter_.NoteSuccession(session); }
   void OnDeposed(const Session& owner) { reporter_.OnDeposed(owner); }
 
   Status Read(std::vector<Event>& events, size_t limit);

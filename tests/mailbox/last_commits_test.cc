@@ -167,6 +167,7 @@ TEST_P(PausedOwner, KeepsWhatMayBeTheLastCopyAndIsToldThatNoGatewayHasItsCommit)
     second.Drain();
     ASSERT_EQ(second.Commit({}, "has one"), Status::kOk);
     Run();
+    Kill(second);  // A living twin would tell of the deposition.
   }
   ColdStart();
   first.silent = false;

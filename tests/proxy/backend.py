@@ -6,6 +6,7 @@ It obeys `kill` and `start` on its input, and answers each with a line of JSON.
 """
 
 import collections
+import contextlib
 import os
 import select
 import signal
@@ -67,7 +68,8 @@ def main():
                 links.say(event=order)
         while answers and answers[0][0] <= time.monotonic():
             _, server, command, request = answers.popleft()
-            server.send(request[4] & server.PROXIABLE, command, request[12:20], server.SUCCESS + server.origin)
+            with contextlib.suppress(BrokenPipeError):  # A killed relay's last request may be read after the kill.
+                server.send(request[4] & server.PROXIABLE, command, request[12:20], server.SUCCESS + server.origin)
 
 
 answers = collections.deque()

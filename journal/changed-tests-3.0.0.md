@@ -116,3 +116,7 @@ The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `t
 ## A living twin tells of the deposition
 
 `PausedOwner.KeepsWhatMayBeTheLastCopy*` with a twin demanded the very repeat that [is now mended](sends-in-doubt.md#a-living-twin-tells-of-the-deposition). Its twin now dies first, and its assertions are the same. `OwnerWithALivingSuccessor.*` has the living twin. Nobody else has checked this yet.
+
+## The proxy's servers
+
+In one run of 18, the Diameter server of `tests/proxy/backend.py` crashed with a broken pipe, as it answered a relay that the test had just killed. It now drops that answer. `proxy_servers` asserts what it did, and still demands an answer to every request. Nobody else has checked this yet.

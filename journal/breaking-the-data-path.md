@@ -1,12 +1,12 @@
 # Breaking the new data path
 
 A tester who had written none of it ran the real programs under faults, and judged what the clients had sent and got.
-**No run lost, reordered or changed a message, and no stale primary changed anything. One repeat was found,** which had been called a limit. It is older than the data path.
+**No run lost, reordered or changed a message, and no stale primary changed anything. Two ways to a flagged repeat were found,** both in the seal. One had been called a limit, and is now partly mended. The other takes two machines with one name.
 
 ## The runs
 
 The gateways had `always_parallel = true` and four threads unless a row says otherwise. The machine had three times as much work as cores, so no time here is a measurement.
-"Early" is 65bc7034. "Late" is 2822b721 with the patch of d38588d6.
+"Early" is 65bc7034, and "late" is 2822b721 with the patch of d38588d6. "Later" is f58302dc with that of 95b93829. "Last" is a working copy of 85f19ba0, made just before that commit. **The final commit itself has not been run.**
 
 | build | what, and its seeds | runs | faults | outcome |
 | --- | --- | --- | --- | --- |
@@ -19,13 +19,21 @@ The gateways had `always_parallel = true` and four threads unless a row says oth
 | late | two scripts for the repeat, with the default threads, 71400 to 71403 | 4 | 16 | The second showed it both times. |
 | late | `no-fence`, `workers-shards`, `rated-twins`, and `adoption-shards` with only pauses, stutters and hangs, 7103 | 4 | 102 | passed |
 | late | `upgrade` from 8d79fdb8, 7103, and `proxied.py --rounds 3`, 7104, with the default threads | 2 | 24 | passed |
+| late | `wraps-shards` and `large-shards` 7103, `spool-shards` and `flood-shards` 7105, `rings` and `just-protected` 7106 | 6 | 118 | passed |
+| late | `overlap.py --wipes`, 71500 to 71523 | 24 | 551 | 23 passed. In 71501 the rig itself failed, on a second wipe of a folder that was gone. |
+| late | the script "committed on a filling WAL", 71610 to 71617 | 8 | 32 | **Four repeated** 439 to 1,529 committed messages. That build lacks [the mend](closing-the-seal.md#commits-that-only-a-filling-wal-has). |
+| later | the same, and a first form of it, 71600 to 71605 | 14 | 56 | passed |
+| later | `overlap.py` with slow disks, 71700 to 71715 | 16 | 399 | passed |
+| last | the script for the paused twin, and one in which it wakes earlier, 71800 to 71803 and 71810 to 71813, with the default threads | 8 | 32 | No repeat. 71802 failed the ledger, for 26 messages that usrsctp never put on the wire. `check.cc` excuses that. |
+| last | `overlap.py` with remote twins, 71820 to 71835 | 16 | 368 | 15 passed. **71824 met two spares with one name.** |
+| last | three scripts for that, from 71900, 71910 and 71920, with the default threads | 9 | 48 | The third showed it each time. |
 
 The scenarios that deal their faults at random ran for about a minute each, and not for their full time.
 
 ## The find: a paused twin keeps what its successor has committed
 
 In seed 71117 the owner was paused with messages in its library. Its twin took over, and had its commits accepted. The lone primary lost power, and the mate began a new lineage.
-The old owner woke, got 266 of those messages flagged, and committed them, so both kept them. No disk was harmed. This script shows it every time:
+The old owner woke, got 266 of those messages flagged, and committed them, so both kept them. No disk was harmed. This script showed it both times:
 
 ```sh
 tests/promises/overlap.py . OUT --set 'application="remote twins"' --script 'crash twin-2; off standby; deafen; wait 1;
@@ -43,6 +51,21 @@ Our first script had no burst, and passed. We take it that `Deposed` then waits 
 | The arbiter | A lone primary records a deposition, as it does the roll, before the twin gets what the old owner was offered. | The arbiter is away or wiped. The primary must then choose between a stall and this repeat. |
 
 Either answer leads to `Deposed`, which the library already handles. What is left as a limit is the batch that the owner had in hand, and the case that neither witness is left.
+The first [has since been built](sends-in-doubt.md#a-living-twin-tells-of-the-deposition), and the script passes.
+
+## Two spares with one name
+
+A machine of the pair that has been displaced becomes a spare under its short host name. In the rig all have the same, as `gw.site1` and `gw.site2` would. One of them served alone, and crashed.
+The idle one answered the call for that name, so the lineage was sealed without its latest copy. The spool was `damaged`, and gave 903 committed messages again, flagged. The true copy came back as `late`, which no application is offered.
+
+```sh
+tests/promises/overlap.py . OUT --set spare=True --set poll_ms=100 --set 'config="[failover]\ncold_start_after_ms = 750"' --script 'off a; wait 7; on a;
+  wait 3; off b; wait 7; on b; wait 2; off a c; on a; on c; wait 8; stop b; off c; wait 1; deafen; wait 1; crash a; on c; until leads c; cont b; listen; wait 8; start a'
+```
+
+It takes a lineage that began after both were displaced. Our first two scripts lacked that, and passed.
+`spares.md` says that two spares must not have one name. It does not say that the pair's own machines count, and nothing refuses the second. A number that each disk draws, kept beside the name in the roll, would tell them apart.
+The rig should go on giving them one name until that is mended, so storms with a spare can fail by it.
 
 ## The other limit: a lost last file
 
@@ -78,5 +101,7 @@ We read the diffs, and ran no mutant.
 | The simulator's kernel | It lets a gateway with adoption send from an address that it lacks, as the real one does. |
 | The pool | As strict, with the same times. The scenario `threads` can no longer stop the packets' thread alone, which `Pool.StepThatNeverEnds*` makes up for. |
 | The rings | **In no list.** The tests of a VLAN's frames, of an interface that was down and of the fence on frames went with the old rings. Only the scenario `rings` now unplugs one. |
-| Overload | Weaker in the three places that its list admits. `AnExtendedDelayTakesInQuieterPeers*` steps by 250 ms and not 40, for the longer delay. |
+| Overload | Weaker in the places that its list admits. No written promise is: `architecture.md` gives no time for equal shares. `AnExtendedDelayTakesInQuieterPeers*` steps by 250 ms and not 40, for the longer delay. |
 | The mailbox's tests of notices, `proxied.py` | As their lists say. |
+| `PausedOwner.KeepsWhatMayBeTheLastCopy*` | As strict. Its twin now dies first, and `OwnerWithALivingSuccessor.*` demands more where it lives. |
+| `sim.keeps_the_standby_and_the_3_s_through_surges`, with `--known-bug` for seed 40, as it was described to us | **Weaker: a test that passed now expects a stall of 3,035 ms.** The words match one stall, so the other seeds are judged as before, but that seed is not judged beyond it. We did not check that it has the cause of `sim.known_bug_fault_amid_bursts`. |

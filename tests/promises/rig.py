@@ -7,6 +7,7 @@
 
 It must run as the first process of its own PID, mount and network namespaces, so that nothing outlives it.
 """
+import contextlib
 import fcntl
 import http.client
 import json
@@ -390,7 +391,8 @@ class Site:
         )
 
     def replace_state(self, name, source=None):
-        shutil.rmtree(self.state(name))
+        with contextlib.suppress(FileNotFoundError):  # An arbiter may be wiped again before it has made its folder.
+            shutil.rmtree(self.state(name))
         if source:
             shutil.copytree(source, self.state(name))
         if name in self.boots:

@@ -41,6 +41,11 @@ SCRIPTS = {
         " wait 0.25; off a; on a; until leads a; listen; wait 4; on b",
         ("slow_disk=(8, 50)",),
     ),
+    "committed on a filling WAL": Script(
+        "deafen; burst 60 8000; wait 6; load 0; off standby; mark; on standby; logs primary in sync; wait 0.001-0.05;"
+        f" off primary; listen; slow 3000; wait 0.5-1.5; off standby; {NEW_PROCESSES}; slow 0; on standby; on primary",
+        ("slow_disk=(2, 15)", "rate=100"),
+    ),
     "wiped while it waits": Script(f"{B_WAITS}; {WIPE}; awaits b a; on a"),
     "wiped etcd": Script(f"{B_WAITS}; {WIPE}; awaits b a; on a", ("etcd=True",)),
     "wiped, and a boot": Script(f"{B_WAITS}; off b; {WIPE}; on b; wait 8; on a"),

@@ -21,7 +21,7 @@ constexpr Duration kNewsOfDiskWaits = 4ms;
 
 MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync)
     : context_(context),
-      log_(log),
+
       follower_(log, {}, context.config.snapshot_steps_per_turn),
       incarnation_(incarnation),
       epoch_(context.membership.term().epoch),

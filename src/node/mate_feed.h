@@ -49,7 +49,6 @@ class MateFeed {
   void SendUpTo(size_t backlog);
 
   Context& context_;
-  const Log& log_;
   Follower follower_;
   const pair::Incarnation incarnation_;
   const Epoch epoch_;

@@ -75,3 +75,9 @@ Doubts are now dropped too, from the moment at which the backend sheds its peers
 **Open.** In `--class proxy --seed 31431`, on a build just before f58302dc, a standby sent the refusal of an INIT after a pause of 1.2 s.
 The peer had meanwhile connected with the same tag, so it took that ABORT.
 Found by reading, and not yet shown: the proxy does not order its replays by `Replay::MustFollow`, as `hitless exec` does. So the replay of an ASP that has gone inactive could override the active one, if it comes later.
+
+## A lead
+
+At a forced drain, DATA that reaches the old STP just after its destination's leg has closed could be dropped there and not listed, because `Fate::kLeft` does not call `NoteLost`. This is from reading, and no run has shown it.
+
+On an idle machine with four cores for each gateway, at 97531a1b, `proxy-rated` had a median of 8.9 ms and a p99 of 26. `proxy` passed, with stalls of 286 and 66 ms.

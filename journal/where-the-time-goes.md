@@ -1,7 +1,7 @@
 # Where the time goes at ten pairs' load
 
 The main job is `ten-pairs`: 20,000 associations and 600,000 messages/s in all, on six cores a machine, through a power cut and the rejoin.
-Before the redesign the loop was full while a quarter of the cores idled, and at the full load the pair collapsed. Now the cores are busy, half with our code and half with the kernel's packets.
+Before the redesign the loop was full while a quarter of the cores idled, and at the full load the pair collapsed. Now the cores are busy, half with our code and half with the kernel's packets, and the 500 ms are still missed.
 
     tools/speed.py --table --seed N ten=300,cut ten=600,cut ten=600,cut,cards,ip
 
@@ -48,6 +48,53 @@ The rows without three figures are medians of the three runs. The rig's own core
 At 600,000/s nobody kept up, and the pair carried less than it does when it is offered 300,000. Two of 8d79fdb8's three runs there also counted 6 and 1 faults. The tool did not yet tell a wrong message from an association that had ended, and now does.
 
 So the machines mostly waited, for one thread, and the coordination had to change: [one-pool](one-pool.md), [shard-by-tag](shard-by-tag.md), [runs](runs.md), [standby-fork](standby-fork.md).
+
+## After the redesign
+
+This is 85f19ba0, at 600,000/s over UDP, in three runs. Times are in ms.
+
+| | medians, unless all three are given |
+| --- | --- |
+| carried, thousands a second | 508, 514, 503 of 516 |
+| **longest wait** | **4,828, 638, 1,294**, against a limit of about 150 |
+| opening: half, nine in ten, last | 254, 455, 506 |
+| steady load, inbound: median, p99 | 59, 144 |
+| steady load, outbound | 96, 218 |
+| what fell due in the cut's first 10 ms is served: half, nine in ten, last | 162, 237, 616 |
+| no message is 50 ms late any more: half, nine in ten, last | 1,356, 1,411, 1,546 |
+| during the rejoin, inbound: median, p99 | 14, 820 |
+| computing, with TLS | 42% |
+| sending and receiving | 17% |
+| the switch's and the peers' work | 19% |
+| disk | 2% |
+| waking, memory, and the rest of the kernel | 5% |
+| idle | 16% |
+
+So a message takes 8.4 µs of the primary's cores, or twice the limit. Of that, 1.9 µs are the rig's, and our own receiving is not in it. `speed.py` prints 6.1, which is too low: each machine is the primary for only half of a run with a cut.
+
+**Who was last.** In the two better runs it was quiet associations' outbound messages. In the worst it was the busiest, whose inbound messages were already 4.7 s late before the cut, and never caught up.
+
+| other single runs, worst wait | 97531a1b | 088a4d65 | 95b93829 |
+| --- | --- | --- | --- |
+| `ten=500,cut` | 2,470 | 777 | 5,108, 2,806, 660 |
+| `ten=600,cut` | 838 | 5,163 | 6,497, 8,392, 3,027 |
+| `ten=400,cut,ip` | 699 | 1,510 | |
+| `ten=500,cut,ip` | | 879 | 6,656, 6,715 |
+| `ten=600,cut,ip` | | 7,249 | 10,596, 8,859, 8,970 |
+| `ten=400,cut,cards` | 4,138 | 17,073 | |
+| `ten=500,cut,cards` | | | 8,272 |
+
+Most runs of 95b93829 had a host that kept the cores waiting for 60 to 86 s in a run of 45, so they do not show whether that commit is slower.
+In the run of 17,073 ms that was 248 s in 36, and **3,009 associations ended**. Under the former controllers, at about a fifth of the cores stolen, two runs had ended 27 and 2,429.
+
+## What stands in the way
+
+1. **No reserve.** At 600,000/s the primary's cores are 84% busy, and a fork waits for its slowest core. A host that steals a tenth tips the pair over.
+2. **The busiest associations do not catch up** once they are behind, even when the median wait is back at 15 ms. The policy's last change was meant to mend that, and the worst run above still shows it.
+3. **The rejoin.** The standby sheds relays at the fixed limit of `Link::HasRoom`, and [DATA now crosses the link](one-source-address.md) afterwards. What that costs at this load is not measured by itself.
+4. **Stragglers after the cut.** A few quiet associations get nothing outbound for 0.5 to 0.6 s.
+5. **Packets.** There are 1.25 for each message, and over IP the kernel takes 24% of the cores to send them. A third of ours are lone SACKs.
+6. **The rig's disk.** Both WALs share one, which takes about as much as the two need.
 
 ## The rig
 

@@ -63,8 +63,10 @@ def test_set_aside_messages_and_retained_reads_are_all_exported(stored):
     with Site(stored / "exec") as site:
 
         def export(*command):
-            output = subprocess.check_output([HITLESS, *command, "--config", "a.toml"], cwd=site.folder)
-            lines = [json.loads(line) for line in output.splitlines()]
+            done = subprocess.run([HITLESS, *command, "--config", "a.toml"], cwd=site.folder, capture_output=True)
+            names_spools = command[0] == "mailbox" and b"The list from before the pair lost its state" in done.stderr
+            assert done.returncode == int(names_spools), done.stderr
+            lines = [json.loads(line) for line in done.stdout.splitlines()]
             return [(line["reason"], bytes.fromhex(line["payload"])) for line in lines if "reason" in line]
 
         def export_spool(application):

@@ -239,9 +239,8 @@ def judge(folder: Path, troubles: list[Trouble], listed: set[int]) -> list[str]:
     findings["a source port is shared, or has changed"] = 2 * len(ports) - sum(len(set(each)) for each in zip(*ports))
     moves = len(verdict.pairings) - len(ports)
     findings["no peer has moved"] = not moves
-    print(
-        f"{len(inbound)} messages in and {len(outbound)} out; {moves} moves; {len(unread)} unread of {len(listed)} listed"
-    )
+    carried = f"{len(inbound)} messages in and {len(outbound)} out"
+    print(f"{carried}; {moves} moves; {len(unread)} unread of {len(listed)} listed")
     print(f"the worst stall beside a healthy backend was {verdict.worst_s:.3f} s")
     return [f"{what} ({count})" for what, count in findings.items() if count]
 

@@ -15,11 +15,13 @@ Run it on two builds in turn to compare them. It needs about 24 cores. A trial i
     ten=N       7 s of `ten-pairs`, with its 20,000 associations and four workers, at N thousand messages a second in
                 all. `,cut` adds a power cut, and `,whole` plays the workload itself. Also with `,shadowing`. It needs
                 about 28 cores. It adds what was carried in and out, in thousands a second and with the two slow
-                seconds at the start, and each thread's load in percent at the full rate
+                seconds at the start. At the full rate it adds each thread's load in percent, and the cores at work
+                on each machine and in the rig, with their time for each message offered
 """
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -116,7 +118,7 @@ def carried(report):
     )
 
 
-def watch_threads(drill, status, options):
+def watch_threads(drill, status, per_s, options):
     """The drill makes the file `status` as its load begins."""
     while drill.poll() is None and not status.exists():
         time.sleep(0.01)
@@ -128,10 +130,13 @@ def watch_threads(drill, status, options):
         thread_loads.start_profile([each for each in threads if each.name == name], end_s - begin_s, file)
         for name, file in files.items()
     ]
-    cores = {name: thread_loads.cores_of(threads, name) for name in ("ab" if options.table else "")}
-    stacks = {name: (options.keep or status.parent) / f"{name}.perf" for name in cores}
-    recorders += [core_time.start(cores[name], end_s - begin_s, stacks[name]) for name in cores]
+    cores = {name: thread_loads.cores_of(threads, name) for name in "ab"}
+    cores["rig"] = os.sched_getaffinity(0) - cores["a"] - cores["b"]
+    stacks = {name: (options.keep or status.parent) / f"{name}.perf" for name in ("ab" if options.table else "")}
+    recorders += [core_time.start(cores[name], end_s - begin_s, file) for name, file in stacks.items()]
+    ticks = thread_loads.core_ticks()
     text = "\n  " + thread_loads.measure(threads, end_s - begin_s)
+    text += "\n  " + thread_loads.cores_used(ticks, {name: own for name, own in cores.items() if own}, per_s)
     for program in (*recorders, drill):
         program.wait()
     for name, file in stacks.items():
@@ -166,7 +171,7 @@ def play(trial, options, folder):
     command += ["--lean", options.real_peers, "--status", folder / "status"] if kind == "ten" else []
     with open(folder / "output", "w") as output:
         drill = subprocess.Popen(list(map(str, command)), stdout=output, stderr=subprocess.STDOUT)
-    threads = watch_threads(drill, folder / "status", options) if kind == "ten" else ""
+    threads = watch_threads(drill, folder / "status", 1000 * int(thousands), options) if kind == "ten" else ""
     line = f"exit {drill.wait()} "
     judged = json.loads(report.read_text()) if report.exists() else {}
     if "by_direction" not in judged:

@@ -82,6 +82,23 @@ def cores_of(threads: list[Thread], machine: str) -> set[int]:
     return set().union(*(os.sched_getaffinity(each.id) for each in threads if each.name.startswith(f"{machine}:")))
 
 
+def core_ticks() -> dict[int, tuple[int, int, int]]:
+    """Each core's idle time, the time that its host has kept it waiting, and all its time."""
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines() if re.match(r"cpu\d", line))
+    times = {int(name[3:]): list(map(int, row[:8])) for name, *row in rows}
+    return {core: (row[3] + row[4], row[7], sum(row)) for core, row in times.items()}
+
+
+def cores_used(before: dict[int, tuple[int, int, int]], groups: dict[str, set[int]], per_s: float) -> str:
+    """How many of each group's cores have worked since then, and what that makes for a message at that rate."""
+    now, words = core_ticks(), []
+    for name, cores in groups.items():
+        idle, stolen, whole = (sum(now[core][at] - before[core][at] for core in cores) for at in range(3))
+        busy = len(cores) * (1 - (idle + stolen) / whole)
+        words.append(f"{name} {busy:.2f}/{len(cores)} {1e6 * busy / per_s:.1f}us stolen {stolen / whole:.0%}")
+    return ", ".join(words)
+
+
 def start_profile(threads: list[Thread], seconds: float, file: Path) -> "subprocess.Popen[bytes]":
     ids = ",".join(str(thread.id) for thread in threads)
     record = ["perf", "record", "-q", "-N", "-e", "cpu-clock", "-F", "1999", "-t", ids, "-o", str(file)]

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from collections import Counter
 
 from .errors import CannotRun, DrillFailed
 from .faults import timeline
@@ -79,7 +80,7 @@ class Drill:
         for player in self._players:
             player.begin(origin_ns)
         mischief = [self._rogues.play(origin_ns, self.load_end_ns)] if self._rogues else []
-        self._used_cpu_s, *_ = await asyncio.gather(self._measure(), play_faults(self), *mischief)
+        await asyncio.gather(self._measure(), play_faults(self), *mischief)
         await self._drain()
         self._end_ns = time.time_ns()
         self._polling.cancel()
@@ -120,12 +121,9 @@ class Drill:
             "expect": self.setting.workload.expect.given(),
             "faults": [blow.describe() for blow in self.injector.blows],
             "arbiter": self.subject.history,
+            "primary": self._primary_usage,
             "machines": {
-                name: {
-                    "cpu_s": self._used_cpu_s[name],
-                    "cores_s": self._cores_s.get(name),
-                    "peak_rss_mb": server.peak_rss_mb,
-                }
+                name: {"cpu_s": self._used_cpu_s[name], "peak_rss_mb": server.peak_rss_mb}
                 for name, server in self.subject.servers.items()
             },
         }
@@ -166,25 +164,32 @@ class Drill:
             await require(lambda: up() > so_far, self.topology.programs, complaint, _SETUP_TIMEOUT_S)
 
     async def _measure(self):
-        """Returns the processor time that each machine's gateway used under load."""
+        """Adds up the processor time under load, for each machine and for whichever was the primary at the time."""
         await sleep_until(self.origin_ns)
-        before, ticks, idle_s = self._cpu_s(), cores.ticks(), self._idle_s()
-        await sleep_until(self.load_end_ns)
-        after, self._cores_busy = self._cpu_s(), cores.busy_since(ticks)
-        duration_s = self.setting.workload.duration_s
-        self._cores_s = {
-            name: len(self.setting.machine_cores[name]) * duration_s - (now_s - idle_s[name])
-            for name, now_s in self._idle_s().items()
-        }
-        return {name: after[name] - before[name] for name in after}
+        first = last = self._usage()
+        ticks, primary = cores.ticks(), self.subject.holder("primary").name
+        self._primary_usage = Counter()
+        for at_ns in (*range(self.origin_ns, self.load_end_ns, round(self._usual_poll_s * 1e9))[1:], self.load_end_ns):
+            await sleep_until(at_ns)
+            before, last = last, self._usage()
+            for name in {primary, primary := self.subject.holder("primary").name}:
+                self._primary_usage.update({key: last[name][key] - before[name][key] for key in last[name]})
+        self._cores_busy = cores.busy_since(ticks)
+        self._used_cpu_s = {name: last[name]["cpu_s"] - first[name]["cpu_s"] for name in last}
 
-    def _idle_s(self):
-        return {name: cores.idle_s(own) for name, own in self.setting.machine_cores.items()}
-
-    def _cpu_s(self):
-        for server in self.subject.servers.values():
+    def _usage(self):
+        """`cores_s` counts from no particular moment."""
+        usage = {}
+        for name, server in self.subject.servers.items():
             server.measure()
-        return {name: server.cpu_s for name, server in self.subject.servers.items()}
+            usage[name] = {"cpu_s": server.cpu_s}
+            if own := self.setting.machine_cores.get(name):
+                usage[name]["cores_s"] = len(own) * time.monotonic() - cores.idle_s(own)
+        return usage
+
+    @property
+    def _usual_poll_s(self):
+        return _POLL_S if self.setting.member is None else _FLEET_POLL_S
 
     async def _drain(self):
         """Waits until all is delivered, or until nothing has moved for longer than a retransmission can take."""
@@ -233,13 +238,12 @@ class Drill:
         return longest_s if undisturbed else min(longest_s, allowed_s)
 
     async def _poll(self):
-        usual_s = _POLL_S if self.setting.member is None else _FLEET_POLL_S
         while True:
             for player in self._players:
                 player.ask_status()
             for server in self.subject.servers.values():
                 server.measure()
-            await asyncio.sleep(_HASTY_POLL_S if self._hasty else usual_s)
+            await asyncio.sleep(_HASTY_POLL_S if self._hasty else self._usual_poll_s)
 
     async def _tear_down(self):
         """The capture ends first, so that it does not record the farewells."""

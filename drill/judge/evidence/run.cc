@@ -171,10 +171,10 @@ Run ReadRun(const fs::path& folder) {
     for (const Json& address : one_or_several) run.addresses.back().push_back(ReadAddress(address));
   }
   for (const Json& machine : manifest.at("machines")) {
-    run.machines.push_back({.cpu_s = machine.at("cpu_s"),
-                            .peak_rss_mb = machine.at("peak_rss_mb"),
-                            .cores_s = Optional<double>(machine, "cores_s").value_or(0)});
+    run.machines.push_back({.cpu_s = machine.at("cpu_s"), .peak_rss_mb = machine.at("peak_rss_mb")});
   }
+  if (const auto primary = manifest.find("primary"); primary != manifest.end())
+    run.primary = {.cpu_s = primary->at("cpu_s"), .cores_s = primary->value("cores_s", 0.0)};
   ReadPeers(manifest, folder, run);
   ReadWires(manifest.value("wires", Json::array()), run.wire_lateness);
   ReadFaults(manifest.at("faults"), run);

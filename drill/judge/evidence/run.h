@@ -85,6 +85,11 @@ struct WireLateness {
 struct MachineUsage {
   double cpu_s;
   double peak_rss_mb;
+};
+
+// Of whichever machine was the primary at the time.
+struct PrimaryUsage {
+  double cpu_s;
   double cores_s;  // All that ran on its own cores, the kernel's receiving too; zero if it had none.
 };
 
@@ -118,6 +123,7 @@ struct Run {
   std::vector<Fault> faults;  // Those that struck, in that order.
   std::vector<ArbiterRecord> arbiter;
   std::vector<MachineUsage> machines;
+  std::optional<PrimaryUsage> primary;
   std::optional<uint32_t> hot_association;
   std::optional<double> generator_cores_busy;  // From 0 to 1.
   WireLateness wire_lateness;

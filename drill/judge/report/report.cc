@@ -110,12 +110,12 @@ void AddRecovery(const Verdict& verdict, Json& report) {
 void AddCost(const Verdict& verdict, Json& report) {
   MachineUsage busier{};
   for (const MachineUsage& machine : verdict.run.machines) {
-    busier = {std::max(busier.cpu_s, machine.cpu_s), std::max(busier.peak_rss_mb, machine.peak_rss_mb),
-              std::max(busier.cores_s, machine.cores_s)};
+    busier = {std::max(busier.cpu_s, machine.cpu_s), std::max(busier.peak_rss_mb, machine.peak_rss_mb)};
   }
+  const PrimaryUsage used = verdict.run.primary.value_or(PrimaryUsage{.cpu_s = busier.cpu_s});
   const auto delivered = static_cast<double>(FiguresOf(verdict).delivered);
-  report["cpu_us_per_message"] = delivered > 0 ? Rounded(busier.cpu_s * 1e6 / delivered) : 0;
-  if (busier.cores_s > 0 && delivered > 0) report["cores_us_per_message"] = Rounded(busier.cores_s * 1e6 / delivered);
+  report["cpu_us_per_message"] = delivered > 0 ? Rounded(used.cpu_s * 1e6 / delivered) : 0;
+  if (used.cores_s > 0 && delivered > 0) report["cores_us_per_message"] = Rounded(used.cores_s * 1e6 / delivered);
   report["peak_rss_mb"] = Rounded(busier.peak_rss_mb);
 }
 

@@ -9,7 +9,7 @@ BUSY = '^(sim\.|model\.|fuzz_|build_fuzzers|lint)'
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup demo test slow-tests mutants promises bench stalls held acceptance package format lint clean
+.PHONY: all setup demo check test slow-tests mutants promises bench stalls held acceptance package format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -21,6 +21,11 @@ setup:
 demo: all
 	$(BUILD)/bin/hitless-drill drill/demo.toml --scale auto --html $(BUILD)/demo.html
 	@echo "The report, with its plots: file://$(abspath $(BUILD)/demo.html)"
+
+# An answer within a minute of an edit, from a build of its own that compiles fast. FILES may name what has changed.
+check: setup
+	@test -e build/check/build.ninja || cmake --preset check
+	@tools/check.py $(FILES)
 
 # Most tests have real daemons and deadlines, so the BUSY ones, which look at no clock, come last by themselves. A small
 # machine plays those labelled `waits` one by one and is mostly idle meanwhile, so it compiles the others in the gaps.

@@ -23,8 +23,17 @@ def git(*words: str) -> list[Path]:
     return [Path(line) for line in subprocess.check_output(["git", *words], cwd=ROOT, text=True).splitlines()]
 
 
+def oldest_known_commit() -> str:
+    """A shallow clone cannot tell which of the files that it began with are new."""
+    if subprocess.run(["git", "cat-file", "-e", LAST_UNLINTED_COMMIT], cwd=ROOT, capture_output=True).returncode == 0:
+        return LAST_UNLINTED_COMMIT
+    oldest = str(git("rev-list", "--max-parents=0", "HEAD")[0])
+    print(f"This clone is shallow, so only the files since {oldest:.8} are linted. `git fetch --unshallow` ends that.")
+    return oldest
+
+
 def new_files() -> list[Path]:
-    added = git("diff", "--name-only", "--find-renames", "--diff-filter=A", LAST_UNLINTED_COMMIT)
+    added = git("diff", "--name-only", "--find-renames", "--diff-filter=A", oldest_known_commit())
     return added + git("ls-files", "--others", "--exclude-standard")
 
 

@@ -19,6 +19,7 @@ struct Context {
   // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
   // answer to a probe that left after the pause.
   bool ReadsWhatWaited() const { return watch.has_just_woken() && peers.proven_at < watch.pause_ended_at(); }
+  pair::Context ForPair() { return {config.pair, watch, mate, arbiter, environment, environment}; }
   health::Context ForHealth() {
     return {{config.pair, config.sctp, config.digests},
             watch,
@@ -41,7 +42,7 @@ struct Context {
   pair::Watch watch;
   pair::Mate mate{config.pair, watch, environment.Next(), config.format};
   pair::Arbiter arbiter{config.pair, watch, environment};
-  pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
+  pair::Membership membership{ForPair()};
   health::Verdict verdict;  // as of the last turn
   health::PeerTable peers{config.pair.side, watch};
   pair::Steering steering{config.pair, watch, mate};

@@ -12,7 +12,7 @@ constexpr int kLongestHandicap = pair::Witnesses::LongestHandicap() + 3;
 
 Departure::Step Departure::Next(const Belongings& belongings) {
   const AwakeTime awake = context_.watch.awake();
-  if (const bool primary = context_.membership.role() == pair::Role::kPrimary; primary != primary_) {
+  if (const bool primary = membership_.role() == pair::Role::kPrimary; primary != primary_) {
     relieved_ = std::exchange(primary_, primary);
     since_ = progress_at_ = served_at_ = awake;
     ready_at_ = kNever;
@@ -30,12 +30,12 @@ Departure::Step Departure::Next(const Belongings& belongings) {
 }
 
 Departure::Step Departure::AsPrimary(const Belongings& belongings) {
-  const pair::Config& config = context_.config.pair;
+  const pair::Config& config = context_.config;
   // Its next process would not keep a WAL up to date, so it must not resume one.
   if (config.single && !config.wal_always) return Step::kSpool;
 
   // Even a standby with a flaw would take over once we have gone, and less gently.
-  const bool hands_over = !context_.membership.primary()->RequestSwitchover();
+  const bool hands_over = !membership_.primary()->RequestSwitchover();
   // A swap that landed after we had gone could void the WAL. Its messages would be spooled, but its associations end.
   const bool swapping = context_.arbiter.unsettled() && !context_.arbiter.lost();
   const bool patient = context_.watch.AwakeSince(since_) < pair::kSwitchoverTimeout;
@@ -46,7 +46,7 @@ Departure::Step Departure::AsPrimary(const Belongings& belongings) {
 
 Departure::Step Departure::AsFollower(const Belongings& belongings) {
   if (!belongings.copy) return Step::kLeave;
-  const pair::Config& config = context_.config.pair;
+  const pair::Config& config = context_.config;
   const Duration waited = context_.watch.AwakeSince(since_);
   const Duration linger = relieved_ ? kLingerAfterSwitchover + config.suspect_after : 0s;
   if (waited < linger) return Step::kWait;
@@ -77,7 +77,7 @@ Departure::Step Departure::SaveCopy(const Belongings& belongings) {
 bool Departure::MateServesOurState() const {
   const std::optional<pair::Record>& record = context_.arbiter.record();
   const pair::NodeStatus& mate = context_.mate.node_status();
-  return record && record->lineage == context_.membership.lineage_held() && context_.mate.alive() &&
+  return record && record->lineage == membership_.lineage_held() && context_.mate.alive() &&
          mate.member == record->primary && mate.role == pair::Role::kPrimary && !MateMayNotKeepIt();
 }
 
@@ -89,15 +89,15 @@ bool Departure::MateMayNotKeepIt() const {
 
 // An election or a slow sync makes the arbiter fall silent for a moment. Nobody could take over if we left meanwhile.
 bool Departure::MayYetHandOver() const {
-  return context_.membership.primary()->gating_mate() && context_.arbiter.record()->standby && context_.mate.alive() &&
+  return membership_.primary()->gating_mate() && context_.arbiter.record()->standby && context_.mate.alive() &&
          !context_.mate.node_status().stopping && context_.arbiter.lost_for() < pair::kSwitchoverTimeout;
 }
 
 // As primary it can write a WAL, which keeps the associations too.
 bool Departure::MayYetTakeOver() const {
   const bool mate_is_primary = context_.mate.alive() && context_.mate.node_status().role == pair::Role::kPrimary;
-  return context_.membership.role() == pair::Role::kStandby && !context_.membership.in_failsafe_mode() &&
-         !context_.arbiter.lost() && !(mate_is_primary && MateMayNotKeepIt());
+  return membership_.role() == pair::Role::kStandby && !membership_.in_failsafe_mode() && !context_.arbiter.lost() &&
+         !(mate_is_primary && MateMayNotKeepIt());
 }
 
 }  // namespace hitless::node

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "node/context.h"
+#include "pair/membership.h"
+#include "replication/position.h"
 
 namespace hitless::node {
 
@@ -32,7 +33,7 @@ class Departure {
     kAlarm,  // and wait on
   };
 
-  explicit Departure(Context& context) : context_(context) {}
+  Departure(const pair::Context& context, pair::Membership& membership) : context_(context), membership_(membership) {}
 
   // At the end of each turn.
   Step Next(const Belongings& belongings);
@@ -47,8 +48,9 @@ class Departure {
   bool MayYetHandOver() const;
   bool MayYetTakeOver() const;
 
-  Context& context_;
-  bool primary_ = context_.membership.role() == pair::Role::kPrimary;
+  const pair::Context context_;
+  pair::Membership& membership_;
+  bool primary_ = membership_.role() == pair::Role::kPrimary;
   bool relieved_ = false;                     // It has been primary since it was asked.
   AwakeTime since_ = context_.watch.awake();  // it was asked, or `primary_` changed
   Instant ready_at_ = kNever;                 // Since then, only the mate's answer is missing.

@@ -41,69 +41,67 @@ Duration LongestWait(const Config& config) {
 }  // namespace
 
 void DiskTrial::Step(size_t held) {
-  const bool writes_no_wal = context_.config.pair.single && !context_.config.pair.wal_always;
-  if (writes_no_wal || trying_ || context_.watch.AwakeSince(tried_at_) < kBetweenDiskTrials) return;
-  longest_wait_ = LongestWait(context_.config);
+  const bool writes_no_wal = config_.pair.single && !config_.pair.wal_always;
+  if (writes_no_wal || trying_ || watch_.AwakeSince(tried_at_) < kBetweenDiskTrials) return;
+  longest_wait_ = LongestWait(config_);
   trying_ = true;
-  tried_at_ = context_.watch.awake();
-  context_.environment.TryDisk(kDiskPerByteHeld * held + context_.config.wal_slack);
+  tried_at_ = watch_.awake();
+  environment_.TryDisk(kDiskPerByteHeld * held + config_.wal_slack);
 }
 
 void DiskTrial::Watch(const Wal* wal) {
-  const Duration limit = context_.config.pair.slow_wal;
-  const bool lags =
-      lag_.Note(context_.watch.awake(), wal && wal->delay() > kSyncsPerWrite * limit / kLaggingFraction, limit);
+  const Duration limit = config_.pair.slow_wal;
+  const bool lags = lag_.Note(watch_.awake(), wal && wal->delay() > kSyncsPerWrite * limit / kLaggingFraction, limit);
   writes_wal_ = wal != nullptr;
   wal_must_fill_ = wal && wal->must_fill_first();
   const bool is_bad = wal && wal->delay() > longest_wait_;
   const bool was_stopped = std::exchange(wal_is_stopped_, wal && wal->is_stopped());
   if (wal_is_stopped_ ? !was_stopped && !wal->has_failed() : lags || is_bad) OnLate(wal->delay());
-  const Duration trial = trying_ ? context_.watch.AwakeSince(tried_at_) : 0s;
+  const Duration trial = trying_ ? watch_.AwakeSince(tried_at_) : 0s;
   if (!wal && trial > longest_wait_) OnLate(trial);
-  if (wal ? !wal->keeps_up() : trial > limit) waivable_at_ = context_.watch.awake();
+  if (wal ? !wal->keeps_up() : trial > limit) waivable_at_ = watch_.awake();
 }
 
 void DiskTrial::JudgeAsSync(Duration trial) {
-  const bool lags = trial > context_.config.pair.slow_wal / kLaggingFraction;
+  const bool lags = trial > config_.pair.slow_wal / kLaggingFraction;
   lagging_trials_ = lags ? std::min(lagging_trials_ + 1, kSlowTrialsToFail) : 0;
   if (lagging_trials_ == kSlowTrialsToFail) OnLate(trial);
 }
 
 void DiskTrial::OnLate(Duration wait) {
   if (!was_late()) {
-    context_.environment.Write(
+    environment_.Write(
         Severity::kAlarm, "disk_late",
         fmt::format("A sync has taken {:.0f} ms. This disk could not carry the traffic alone.", Milliseconds(wait)));
   }
-  late_at_ = context_.watch.awake();
+  late_at_ = watch_.awake();
 }
 
-bool DiskTrial::was_late() const { return context_.watch.awake() < late_at_ + kLatenessCountsFor; }
+bool DiskTrial::was_late() const { return watch_.awake() < late_at_ + kLatenessCountsFor; }
 
 void DiskTrial::OnTried(std::optional<std::string_view> failure) {
   trying_ = false;
-  if (!writes_wal_) JudgeAsSync(context_.watch.AwakeSince(tried_at_));
+  if (!writes_wal_) JudgeAsSync(watch_.AwakeSince(tried_at_));
   slow_trials_ = is_overdue() ? std::min(slow_trials_ + 1, kSlowTrialsToFail) : 0;
   if (!failure && slow_trials_ == kSlowTrialsToFail) failure = "its syncs take longer than wal.slow_ms";
   passed_ = !failure;
-  if (passed_) passed_at_ = context_.watch.awake();
+  if (passed_) passed_at_ = watch_.awake();
   if (std::exchange(failure_reported_, !passed_) || passed_) return;
-  context_.environment.Write(Severity::kAlarm, "disk_unfit",
-                             fmt::format("The disk could not take a WAL: {}.", *failure));
+  environment_.Write(Severity::kAlarm, "disk_unfit", fmt::format("The disk could not take a WAL: {}.", *failure));
 }
 
 pair::Finding DiskTrial::finding() const {
-  const bool would_be_awaited = was_late() && late_at_ > waivable_at_ + context_.config.pair.slow_wal;
-  if (context_.config.pair.wal_optional && !would_be_awaited) return {};
-  const Duration lasts = kBetweenDiskTrials + std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
+  const bool would_be_awaited = was_late() && late_at_ > waivable_at_ + config_.pair.slow_wal;
+  if (config_.pair.wal_optional && !would_be_awaited) return {};
+  const Duration lasts = kBetweenDiskTrials + std::max(kLongestDiskTrial, config_.pair.slow_wal);
   const bool failed = fails() || was_late() || wal_is_stopped_ || wal_must_fill_;
-  return {failed ? pair::Result::kFailed : pair::Result::kPassed, context_.watch.AwakeSince(passed_at_), lasts};
+  return {failed ? pair::Result::kFailed : pair::Result::kPassed, watch_.AwakeSince(passed_at_), lasts};
 }
 
 bool DiskTrial::fails() const {
-  if (context_.config.pair.wal_optional) return false;
-  const Duration limit = std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
-  return !passed_ || (trying_ && context_.watch.AwakeSince(tried_at_) > limit);
+  if (config_.pair.wal_optional) return false;
+  const Duration limit = std::max(kLongestDiskTrial, config_.pair.slow_wal);
+  return !passed_ || (trying_ && watch_.AwakeSince(tried_at_) > limit);
 }
 
 }  // namespace hitless::node

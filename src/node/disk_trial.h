@@ -1,7 +1,9 @@
 #pragma once
 
-#include "node/context.h"
+#include "node/config.h"
+#include "node/environment.h"
 #include "pair/lag.h"
+#include "pair/watch.h"
 
 namespace hitless::node {
 
@@ -17,7 +19,8 @@ class Wal;
 // less slow, so only such a disk is a flaw.
 class DiskTrial {
  public:
-  explicit DiskTrial(Context& context) : context_(context) {}
+  DiskTrial(const Config& config, const pair::Watch& watch, Environment& environment)
+      : config_(config), watch_(watch), environment_(environment) {}
 
   // `held`: the bytes of messages that a WAL would have to describe.
   void Step(size_t held);
@@ -33,13 +36,15 @@ class DiskTrial {
   void JudgeAsSync(Duration trial);
   void OnLate(Duration wait);
   bool was_late() const;
-  bool is_overdue() const { return context_.watch.AwakeSince(tried_at_) > context_.config.pair.slow_wal; }
+  bool is_overdue() const { return watch_.AwakeSince(tried_at_) > config_.pair.slow_wal; }
 
-  Context& context_;
-  pair::Lag lag_{context_.watch.awake()};
+  const Config& config_;
+  const pair::Watch& watch_;
+  Environment& environment_;
+  pair::Lag lag_{watch_.awake()};
   AwakeTime late_at_ = kLongAgoAwake;  // when the WAL was last seen too slow, or stopped
   AwakeTime waivable_at_ = kLongAgoAwake;
-  Duration longest_wait_ = context_.config.pair.slow_wal;
+  Duration longest_wait_ = config_.pair.slow_wal;
   bool writes_wal_ = false;
   bool wal_must_fill_ = false;
   bool wal_is_stopped_ = false;

@@ -1,9 +1,8 @@
 #include "node/node.h"
 
+#include "node/joining.h"
 #include "node/primary.h"
 #include "node/recovery.h"
-#include "node/standby.h"
-#include "sctp/standby.h"
 
 namespace hitless::node {
 
@@ -11,7 +10,8 @@ Node::Node(Config config, Environment& environment, Instant now)
     : context_(std::move(config), environment, now),
       replica_(std::make_unique<Replica>()),
       local_(std::make_unique<LocalLog>(context_, *replica_)),
-      work_(Joining{.recovery = std::make_unique<Recovery>(environment, context_.config.sctp.Applications())}),
+      recovery_(std::make_unique<Recovery>(environment, context_.config.sctp.Applications())),
+      work_(std::make_unique<Joining>(context_)),
       server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox,
               context_.config.pair.ping_interval(), context_.config.pair_name) {}
 
@@ -19,18 +19,18 @@ Node::~Node() = default;
 
 void Node::Recover(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as) {
   context_.next_segment = segment + 1;
-  std::get<Joining>(work_).recovery->Read(segment, piece, written_as);
+  recovery_->Read(segment, piece, written_as);
 }
 
-void Node::OnSegmentRevoked() { std::get<Joining>(work_).recovery->OnRevoked(); }
+void Node::OnSegmentRevoked() { recovery_->OnRevoked(); }
 
 void Node::OnSegmentUnreadable(bool has_end, const replication::WalName& listed) {
-  std::get<Joining>(work_).recovery->OnUnreadable(has_end, listed);
+  recovery_->OnUnreadable(has_end, listed);
 }
 
 // A node writes to the WAL of a new lineage only once it has given up the old one. So all but the last have ended.
-void Node::FinishRecovery(Joining& joining) {
-  const std::unique_ptr<Recovery> recovery = std::move(joining.recovery);
+void Node::FinishRecovery() {
+  const std::unique_ptr<Recovery> recovery = std::move(recovery_);
   if (!context_.config.pair.wal_optional) recovery->HoldAgainst(context_.revealed.note());
   // No other machine has a copy of a single gateway's lineage, so any name will do for it.
   Lineage presumed = context_.revealed.note().lineage;
@@ -59,28 +59,24 @@ void Node::FinishRecovery(Joining& joining) {
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
-  primary() ? primary()->engine().Expect(datagrams) : sctp::Expect(replica_->associations, datagrams);
+  work_->Expect(datagrams);
   for (const sctp::Datagram& datagram : datagrams) {
-    if (self_test_.Takes(replica_->associations, datagram)) continue;
-    if (primary()) primary()->ingress().OnPacket(datagram);
-    if (standby()) standby()->OnPacket(datagram);
-    if (Joining* const joining = std::get_if<Joining>(&work_))
-      Standby::KeepUntilLinked(context_, datagram, joining->missed);
+    if (!self_test_.Takes(replica_->associations, datagram)) work_->OnPacket(datagram);
   }
 }
 
 bool Node::OnPackets(Instant now, std::unique_ptr<sctp::SortedPackets> packets) {
   context_.watch.Advance(now);
-  if (!(standby() || (primary() && primary()->ingress().TakesBatch(*packets))) || self_test_.may_drive_away()) {
+  if (!work_->TakesBatch(*packets) || self_test_.may_drive_away()) {
     for (std::span rest = packets->datagrams(); !rest.empty();
          rest = rest.subspan(std::min(rest.size(), sctp::kLookAhead)))
       OnPackets(now, rest.first(std::min(rest.size(), sctp::kLookAhead)));
-    return !primary() || !primary()->ingress().is_catching_up();
+    return !work_->has_packets_left();
   }
   sctp::SortedPackets::ForEach(packets->unusual(), [&](size_t index) {
     if (self_test_.Takes(replica_->associations, packets->datagrams()[index])) packets->Drop(index);
   });
-  primary() ? primary()->ingress().OnBatch(std::move(packets)) : standby()->OnBatch(std::move(packets));
+  work_->OnBatch(std::move(packets));
   return true;
 }
 
@@ -149,8 +145,7 @@ void Node::OnSpoolReport(Instant now, const spool::Report& report) {
 void Node::OnLinkOpened(Instant now, ConnectionId id) {
   context_.watch.Advance(now);
   context_.link.OnOpened(id);
-  if (standby()) standby()->OnLinkOpened(id);
-  if (!standby() && !primary()) context_.link.Close(id);
+  work_->OnLinkOpened(id);
 }
 
 void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
@@ -158,7 +153,7 @@ void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
   const bool sound = context_.link.OnBytes(id, bytes, [&](const link::Message& message) {
     if (const auto* relay = std::get_if<link::Relay>(&message))
       self_test_.OnRelayed(replica_->associations, relay->datagram);
-    return primary() ? primary()->OnLinkMessage(id, message) : standby() && standby()->OnLinkMessage(id, message);
+    return work_->OnLinkMessage(id, message);
   });
   if (sound) return;
   ++context_.counters.malformed_from_mate;
@@ -169,7 +164,7 @@ void Node::OnLinkClosed(Instant now, ConnectionId id) {
   context_.watch.Advance(now);
   context_.link.OnClosed(id);
   if (!context_.link.has_connection()) context_.mate.OnHungUp();
-  if (standby()) standby()->OnLinkClosed(id);
+  work_->OnLinkClosed(id);
 }
 
 void Node::OnApplicationOpened(ConnectionId id, std::string application) {
@@ -237,7 +232,7 @@ bool Node::HasWholeWal() const {
 
 Instant Node::Turn(Instant now, bool gathers) {
   context_.watch.Advance(now);
-  if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
+  if (recovery_) FinishRecovery();
   if (IsWholeStandby() && !kept_.empty()) kept_.ReplaceWith(*replica_);
   if (standby() && kept_.empty() && standby()->disk().PollWalNeedless()) EraseWal();
 
@@ -275,8 +270,7 @@ Instant Node::Turn(Instant now, bool gathers) {
     disk_trial_.Step(store().inbound_bytes() + store().outbound_bytes());
     self_test_.OnDisk(disk_trial_.fails());
   }
-  if (standby()) deadline = std::min(deadline, standby()->EndTurn());
-  if (primary()) deadline = std::min(deadline, primary()->EndTurn());
+  deadline = std::min(deadline, work_->EndTurn());
   if (role() == Role::kJoining) local_->EndTurn({.is_awaited = false});
   if (server_.Deliver() || spooler_.wants_turn()) deadline = std::min(deadline, now);
   side_is_taken_ |= context_.membership.side_is_taken();
@@ -337,30 +331,12 @@ void Node::RaiseFormatOnceUpgraded() {
                              "The log now has this version's format, which no earlier version can follow.");
 }
 
-// Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.
 Instant Node::Flush(bool gathers) {
-  const Instant now = context_.watch.now();
-  if (!primary()) return server_.Flush(now);
-  const auto flush_engine = [&] {
-    if (!gathers) return primary()->FlushEngine();
-    primary()->engine().Settle();
-    return kNever;
-  };
-  // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
-  // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
-  const Instant input = primary()->ingress().ProcessQueued();
-  if (!primary()->engine().deals()) return std::min({input, server_.Flush(now), flush_engine()});
-  const Instant deadline = std::min({input, flush_engine(), primary()->ingress().ProcessLeft(), server_.Flush(now)});
-  if (!primary()->engine().has_dealt()) return deadline;
-  primary()->engine().Settle();
-  return now;
+  return primary() ? primary()->Flush(server_, gathers) : server_.Flush(context_.watch.now());
 }
 
 pair::Progress Node::GatherProgress() const {
-  pair::Progress progress = primary() ? primary()->progress() : pair::Progress{};
-  if (standby()) progress.linked = standby()->linked();
-  // Even the first batch may be applied only in part, if a fact in it does not fit.
-  progress.fed = standby() && (standby()->fed() || (replica_->associations.founded() && !replica_->whole));
+  pair::Progress progress = work_->progress();
   progress.whole = replica_->whole;
   progress.revealed = context_.revealed.note();
   progress.reach = local_->reach();
@@ -400,8 +376,7 @@ void Node::SpeakToMateAndArbiter() {
 
   pair::NodeStatus node_status = context_.membership.node_status();
   context_.steering.FillIn(node_status);
-  node_status.keeps_up = primary() && primary()->ingress().keeps_up();
-  node_status.overdrawn = primary() && primary()->engine().is_overdrawn();
+  work_->FillIn(node_status);
   node_status.processor = context_.load.ProcessorAt(context_.watch.now());
   TellOfHealth(node_status);
   node_status.spools = spooler_.held();
@@ -414,10 +389,7 @@ void Node::SpeakToMateAndArbiter() {
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);
 }
 
-bool Node::WantsInput() const {
-  return pace().reads_input &&
-         (!primary() || primary()->ingress().wants_input() || primary()->ingress().owes_host_a_turn());
-}
+bool Node::WantsInput() const { return pace().reads_input && work_->wants_packets(); }
 
 bool Node::WantsRequests() const { return pace().requests != Pace::Requests::kOneReadNowAndThen; }
 
@@ -457,6 +429,11 @@ std::variant<Node::Receipt, std::string> Node::Give(Instant now, sctp::Directive
   context_.watch.Advance(now);
   if (!primary()) return "this node is not the primary";
   if (auto refusal = primary()->engine().Give(now, directive, whom)) return *std::move(refusal);
+  return *TakeReceipt();
+}
+
+std::optional<Node::Receipt> Node::TakeReceipt() {
+  if (!primary()) return std::nullopt;
   gate().Mark();  // To call it safe is output like any other, which a mate must have before it is admitted.
   return Receipt{primary()->epoch(), primary()->latest()};
 }

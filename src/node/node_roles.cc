@@ -2,10 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "node/joining.h"
 #include "node/node.h"
 #include "node/primary.h"
-#include "node/recovery.h"
-#include "node/standby.h"
 
 namespace hitless::node {
 namespace {
@@ -81,7 +80,7 @@ void Node::BecomePrimary(Role former) {
   if (former == Role::kJoining && !resuming) DiscardState();
   context_.counters.takeovers += former == Role::kStandby;
 
-  Standby::Legacy legacy = standby() ? std::get<std::unique_ptr<Standby>>(TakeWork())->Promote() : Standby::Legacy{};
+  Standby::Legacy legacy = standby() ? TakeWork()->AsStandby()->Promote() : Standby::Legacy{};
   context_.link.CloseAllBut(legacy.session);
   work_ = std::make_unique<Primary>(context_, *local_, std::move(legacy));
   if (resuming) kept_.ReplaceWith(*replica_);
@@ -94,8 +93,8 @@ void Node::BecomePrimary(Role former) {
 }
 
 void Node::BecomeStandby() {
-  std::unique_ptr<Primary> former = std::get<std::unique_ptr<Primary>>(TakeWork());
-  Primary::HandedOver handed_over = former->HandOver();
+  std::unique_ptr<Work> former = TakeWork();
+  Primary::HandedOver handed_over = former->AsPrimary()->HandOver();
   work_ = std::make_unique<Standby>(context_, *local_, handed_over.session);
   standby()->SetUnreplicated(std::move(handed_over.unreplicated));
   context_.environment.Dispose(std::move(former));  // The successor is waiting for this turn to end.
@@ -108,24 +107,22 @@ std::unique_ptr<Replica> Node::ReplaceCopy(std::unique_ptr<Replica> next) {
   return std::exchange(replica_, std::move(next));
 }
 
-Node::Work Node::TakeWork() {
+std::unique_ptr<Work> Node::TakeWork() {
   context_.load.OnRoleChanged();
-  return std::exchange(work_, Joining{});
+  return std::exchange(work_, std::make_unique<Joining>(context_));
 }
 
 void Node::StopWork() {
-  PacketQueue missed = standby() ? standby()->TakeMissed() : PacketQueue{};
-  TakeWork();
-  std::get<Joining>(work_).missed = std::move(missed);
+  PacketQueue missed = TakeWork()->TakeMissed();
+  work_ = std::make_unique<Joining>(context_, std::move(missed));
   context_.link.CloseAllBut(std::nullopt);
 }
 
 void Node::BeginCatchingUp() {
+  PacketQueue missed = work_->TakeMissed();
   kept_.Keep(ReplaceCopy(std::make_unique<Replica>()));
   ShedExcessCopies();
   if (kept_.empty()) EraseWal();  // Nothing could be read from it.
-  Joining* const joining = std::get_if<Joining>(&work_);
-  PacketQueue missed = joining ? std::move(joining->missed) : PacketQueue{};
   work_ = std::make_unique<Standby>(context_, *local_, std::nullopt, kept_.copies());
   standby()->SetMissed(std::move(missed));
 }
@@ -156,7 +153,7 @@ void Node::EraseWal() {
 }
 
 void Node::SpoolCopies(pair::LineageEnd end) {
-  HITLESS_ASSERT(std::holds_alternative<Joining>(work_));
+  HITLESS_ASSERT(!primary() && !standby());
   if (end.lineage_lives && stopping()) {
     context_.environment.Write(Severity::kWarning, "saving",
                                "No mate is known to go on with this node's copy, so it goes to the spool first.");
@@ -189,7 +186,7 @@ void Node::DiscardState() {
   struct Garbage {
     std::unique_ptr<Replica> replica;  // first, so that it is destroyed last
     std::unique_ptr<LocalLog> local;
-    Work work;
+    std::unique_ptr<Work> work;
   };
   context_.link.CloseAllBut(std::nullopt);
   EraseWal();

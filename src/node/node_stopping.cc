@@ -8,7 +8,7 @@ namespace hitless::node {
 void Node::Stop(Instant now) {
   context_.watch.Advance(now);
   if (stopping()) return;
-  departure_.emplace(context_);
+  departure_.emplace(context_.ForPair(), context_.membership);
   context_.membership.BeginStopping();
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "node/link_health.h"
 #include "sctp/standby.h"
 
 namespace hitless::node {
@@ -147,6 +148,23 @@ void Primary::Dismiss(ConnectionId id, std::string reason) {
   context_.link.Close(id);
 }
 
+Instant Primary::Flush(mailbox::Server& server, bool gathers) {
+  const Instant now = context_.watch.now();
+  const auto flush_engine = [&] {
+    if (!gathers) return FlushEngine();
+    engine_->Settle();
+    return kNever;
+  };
+  // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
+  // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
+  const Instant input = ingress_->ProcessQueued();
+  if (!engine_->deals()) return std::min({input, server.Flush(now), flush_engine()});
+  const Instant deadline = std::min({input, flush_engine(), ingress_->ProcessLeft(), server.Flush(now)});
+  if (!engine_->has_dealt()) return deadline;
+  engine_->Settle();
+  return now;
+}
+
 Instant Primary::FlushEngine() {
   // A mate that has found the peers again is as good as one that has returned.
   if (std::exchange(mate_was_cut_off_, egress_.IsMateCutOff()) && !mate_was_cut_off_)
@@ -254,6 +272,24 @@ pair::Progress Primary::progress() const {
   durability_.Describe(progress);
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
+}
+
+void Primary::FillIn(pair::NodeStatus& status) const {
+  status.keeps_up = ingress_->keeps_up();
+  status.overdrawn = engine_->is_overdrawn();
+}
+
+void Primary::FillIn(Status& status) const {
+  if (session()) {
+    const bool pressed_lately = context_.watch.AwakeSince(mate_->link_gauge().lasted_until()) < 1min;
+    status.link = context_.environment.Measure(session()->connection);
+    status.link_warning = WarnOfLink(*status.link, pressed_lately);
+  }
+  status.shares_log = local_.wal() && !durability_.is_sole();
+  status.wal_given_up = rules().wal_waived();
+  status.overloaded = overload_.is_overloaded(context_.watch.awake());
+  status.replication_lag_bytes = mate_ ? mate_->follower().feed().backlog() : 0;
+  status.offenders = ingress_->offenders();
 }
 
 // While much is held, the quickest way to a standby is to let the applications read it at full speed.

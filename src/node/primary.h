@@ -16,18 +16,30 @@ namespace hitless::node {
 //   Ingress -> engine -> facts -> log -> followers
 //                 \                          | Durability
 //                  `--> output ----------> gate ----------> Egress to the peers, and the applications
-class Primary final : private sctp::PacketSink {
+class Primary final : public Work, private sctp::PacketSink {
  public:
   Primary(Context& context, LocalLog& local, Standby::Legacy legacy);
   Primary(const Primary&) = delete;
   ~Primary() override = default;  // It may run on another thread, and so must touch nothing of the node's.
+
+  Primary* AsPrimary() override { return this; }
+  void Expect(std::span<const sctp::Datagram> datagrams) const override { engine_->Expect(datagrams); }
+  void OnPacket(const sctp::Datagram& datagram) override { ingress_->OnPacket(datagram); }
+  bool TakesBatch(const sctp::SortedPackets& packets) const override { return ingress_->TakesBatch(packets); }
+  void OnBatch(std::unique_ptr<sctp::SortedPackets> packets) override { ingress_->OnBatch(std::move(packets)); }
+  bool has_packets_left() const override { return ingress_->is_catching_up(); }
+  bool wants_packets() const override { return ingress_->wants_input() || ingress_->owes_host_a_turn(); }
+  bool OnLinkMessage(ConnectionId id, const link::Message& message) override;
+  std::optional<Session> session() const override { return mate_ ? mate_->session() : std::nullopt; }
+  pair::Progress progress() const override;
+  void FillIn(pair::NodeStatus& status) const override;
+  void FillIn(Status& status) const override;
 
   mailbox::Service service();
   Log& log() { return log_; }
   bool has_mate() const { return mate_ || rules().gating_mate(); }  // that gets this log, or may yet
   replication::OutputGate& gate() { return gate_; }
 
-  Ingress& ingress() { return *ingress_; }
   const Durability& durability() const { return durability_; }
 
   // After they have been carried out.
@@ -37,13 +49,11 @@ class Primary final : private sctp::PacketSink {
     ReportLoad();
   }
   void ReportWork(const mailbox::Server& server);  // before each turn
-  // Returns false for a message that breaks the protocol.
-  bool OnLinkMessage(ConnectionId id, const link::Message& message);
+  // A turn ends in these two steps, with the pair's rules run between them. Each returns a deadline. The first turns
+  // what the inputs have asked for into facts and output, after which the state is fit to hand over.
+  Instant Flush(mailbox::Server& server, bool gathers);
+  Instant EndTurn() override;
 
-  // A turn ends in Ingress::ProcessQueued and these two steps, with the pair's rules run before the last. Each returns
-  // a deadline.
-  Instant FlushEngine();
-  Instant EndTurn();
   // In place of EndTurn, when the record has made the standby primary. Output still in the gate is dropped, as in
   // any takeover. The primary has let go of the log afterwards.
   struct HandedOver {
@@ -55,14 +65,9 @@ class Primary final : private sctp::PacketSink {
   // Asks for a switchover, if that would be hitless and the mate has the processor time that this node lacks.
   void HandOverIfStarved();
 
-  pair::Progress progress() const;
-  bool pressed_lately() const { return mate_ && context_.watch.AwakeSince(mate_->link_gauge().lasted_until()) < 1min; }
   // Messages have been waiting for it so long that some will miss the promised stall.
   bool link_is_too_slow() const { return mate_ && mate_->link_gauge().pressed_for() > kPromisedStall * 2 / 3; }
-  bool is_overloaded() const { return overload_.is_overloaded(context_.watch.awake()); }
-  std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   bool awaits_mate() const { return mate_ && !mate_->follower().feed().unacknowledged().empty(); }
-  size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
   Epoch epoch() const { return term_.epoch; }
   replication::LogIndex latest() const { return log_.latest(); }
   replication::LogIndex released() const { return released_; }
@@ -79,6 +84,7 @@ class Primary final : private sctp::PacketSink {
   }
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
 
+  Instant FlushEngine();
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
   void NoteCatchUp();

@@ -52,6 +52,10 @@ Standby::Standby(Context& context, LocalLog& local, std::optional<Session> sessi
           },
           static_cast<int>(context.config.shards)) {}
 
+void Standby::Expect(std::span<const sctp::Datagram> datagrams) const {
+  sctp::Expect(replica_.associations, datagrams);
+}
+
 // A peer's packet is kept at once, since a successor sorts them by sender again. A stranger's only if it gets its turn.
 void Standby::OnPacket(const sctp::Datagram& datagram) {
   const std::optional<sctp::Evidence> evidence = sctp::Examine(replica_.associations, datagram);
@@ -360,6 +364,14 @@ bool Standby::Apply(const link::Facts& batch) {
   applied_ = batch.position;
   disk_.OnApplied();
   return true;
+}
+
+pair::Progress Standby::progress() const {
+  pair::Progress progress;
+  progress.linked = linked();
+  // Even the first batch may be applied only in part, if a fact in it does not fit.
+  progress.fed = fed() || (replica_.associations.founded() && !replica_.whole);
+  return progress;
 }
 
 Instant Standby::EndTurn() {

@@ -6,35 +6,39 @@
 #include "node/inventory.h"
 #include "node/last_batches.h"
 #include "node/overhearing.h"
-#include "node/packet_queue.h"
 #include "node/relay_fork.h"
 #include "node/replica.h"
+#include "node/work.h"
 
 namespace hitless::node {
 
 // The work of a node that follows the primary, from its first batch on: it applies the log, answers the peers'
 // heartbeats, relays their other packets, and keeps the latest of those in case the primary never logs them. It also
 // sends what the primary wants to leave from this machine's addresses.
-class Standby {
+class Standby final : public Work {
  public:
   // A former primary starts with its state, and with the session that it had if that is still open.
   // Any other starts empty, and takes what payloads it can from `earlier`, which must last until it is whole.
   Standby(Context& context, LocalLog& local, std::optional<Session> session, EarlierCopies earlier = {});
   Standby(const Standby&) = delete;
 
-  void OnPacket(const sctp::Datagram& datagram);
-  void OnBatch(std::unique_ptr<sctp::SortedPackets> packets);
-  void OnLinkOpened(ConnectionId id);
-  void OnLinkClosed(ConnectionId id);
-  // Returns false for a message that breaks the protocol.
-  bool OnLinkMessage(ConnectionId id, const link::Message& message);
-  Instant EndTurn();
+  Standby* AsStandby() override { return this; }
+  void Expect(std::span<const sctp::Datagram> datagrams) const override;
+  void OnPacket(const sctp::Datagram& datagram) override;
+  bool TakesBatch(const sctp::SortedPackets&) const override { return true; }
+  void OnBatch(std::unique_ptr<sctp::SortedPackets> packets) override;
+  void OnLinkOpened(ConnectionId id) override;
+  bool OnLinkMessage(ConnectionId id, const link::Message& message) override;
+  void OnLinkClosed(ConnectionId id) override;
+  std::optional<Session> session() const override { return session_; }
+  Instant EndTurn() override;
+  PacketQueue TakeMissed() override;
+  pair::Progress progress() const override;
+  void FillIn(Status& status) const override { status.offenders = shares_.offenders(); }
 
   // Whether DATA that reaches this machine would be served.
   bool linked() const;
   bool fed() const { return applied_ != replication::Position{}; }
-  std::vector<Offender> offenders() const { return shares_.offenders(); }
-  const std::optional<Session>& session() const { return session_; }
   FollowerDisk& disk() { return disk_; }
 
   // A peer takes the wait of its heartbeat for the round trip, and resends nothing younger than three times that.
@@ -42,7 +46,6 @@ class Standby {
   // What a node could not pass on outlasts its changes of role, or the peer would wait for a timer that has backed off.
   static void KeepUntilLinked(const Context& context, const sctp::Datagram& datagram, PacketQueue& missed);
   void SetMissed(PacketQueue missed) { missed_ = std::move(missed); }
-  PacketQueue TakeMissed();
   // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
   void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
 

@@ -38,7 +38,7 @@ void Parity::Add(ByteView bytes) {
   }
 }
 
-Parity::Verdict Parity::Mend(std::span<uint8_t> stream) const {
+Parity::Repair Parity::Mend(std::span<uint8_t> stream) const {
   const size_t width = sum_.size();
   if (width == 0 || stream.size() != size_) return {};
   Parity found(width);

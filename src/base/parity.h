@@ -14,7 +14,7 @@ inline constexpr size_t kDiskBlockSize = 4 * kKiB;
 // It is the exclusive or of the blocks, which tells what is wrong, and a sum of their checksums, which tells where.
 class Parity {
  public:
-  struct Verdict {
+  struct Repair {
     bool is_whole = false;               // as it was, or once mended
     std::optional<size_t> mended_block;  // by number
   };
@@ -26,7 +26,7 @@ class Parity {
   // Of the stream.
   uint64_t size() const { return size_; }
   // `stream` is what was read of it, and has size() bytes. It stays as it is unless exactly one block is wrong.
-  Verdict Mend(std::span<uint8_t> stream) const;
+  Repair Mend(std::span<uint8_t> stream) const;
 
   // One that has been decoded can only mend.
   static void Fields(auto& self, auto&& visit) { visit(self.size_, self.check_, self.sum_); }

@@ -31,27 +31,27 @@ std::optional<Holdings::Match> Holdings::Find(const QueueName& queue, uint64_t e
   const uint64_t last = queue.kind == QueueName::Kind::kChunks ? next->last : entry;
   for (auto offer = next; offer != offers.end() && offer->last == last; ++offer) {
     if (offer->first > entry) continue;
-    const bool is_new = offer->verdict == Verdict::kUnchecked;
-    if (is_new) offer->verdict = Check(queue, *offer);
-    if (offer->verdict == Verdict::kSame) return Match{*offer, is_new};
+    const bool is_new = offer->likeness == Likeness::kUnchecked;
+    if (is_new) offer->likeness = Check(queue, *offer);
+    if (offer->likeness == Likeness::kSame) return Match{*offer, is_new};
   }
   return std::nullopt;
 }
 
-Holdings::Verdict Holdings::Check(const QueueName& queue, const Range& theirs) {
+Holdings::Likeness Holdings::Check(const QueueName& queue, const Range& theirs) {
   const Summary ours = Summarise(replica_, queue, theirs.first, {.last = theirs.last});
   effort_ += ours.entries * kEffortOfAnEntry;
-  if (ours.range.first != theirs.first) return Verdict::kUseless;  // It has been consumed in part.
+  if (ours.range.first != theirs.first) return Likeness::kUseless;  // It has been consumed in part.
   if (ours.range.last != theirs.last || ours.range.digest != theirs.digest) {
     ++counters_.ranges_differing;
-    return Verdict::kUseless;
+    return Likeness::kUseless;
   }
   HITLESS_RULE(OnlyAnEqualRangeIsReused, ours.range.digest == theirs.digest);
   using enum QueueName::Kind;
   (queue.kind == kSends    ? counters_.sends_reused
    : queue.kind == kChunks ? counters_.chunks_reused
                            : counters_.deliveries_reused) += ours.entries;
-  return Verdict::kSame;
+  return Likeness::kSame;
 }
 
 }  // namespace hitless::node

@@ -29,12 +29,12 @@ class Holdings {
   size_t TakeEffort() { return std::exchange(effort_, 0); }
 
  private:
-  enum class Verdict : uint8_t { kUnchecked, kSame, kUseless };
+  enum class Likeness : uint8_t { kUnchecked, kSame, kUseless };
   struct Offer : Range {
-    Verdict verdict = Verdict::kUnchecked;
+    Likeness likeness = Likeness::kUnchecked;
   };
 
-  Verdict Check(const QueueName& queue, const Range& theirs);
+  Likeness Check(const QueueName& queue, const Range& theirs);
 
   const Replica& replica_;
   Counters& counters_;

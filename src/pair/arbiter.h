@@ -75,6 +75,8 @@ class Arbiter {
   bool unconfirmed() const { return unconfirmed_; }
   // When the latest request was made that found the arbiter holding record().
   Instant confirmed_at() const { return confirmed_at_; }
+  // The record is the arbiter's own word, given since then, and the arbiter is still to be believed.
+  bool HasConfirmedSince(Instant since) const { return !lost() && !unconfirmed_ && confirmed_at_ >= since; }
   Duration silence() const { return watch_.AwakeSince(answered_at_); }
   // For how long an arbiter that takes no more writes can pass for sound.
   Duration longest_unseen_loss() const;

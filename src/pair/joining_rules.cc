@@ -114,8 +114,7 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
   if (const std::optional<Record>& record = arbiter.record()) {
     // The record must be the arbiter's own word of late before it costs us a WAL, or ends a lineage. After a
     // pause, the mate's heartbeats are as old as the record.
-    const bool confirmed =
-        config.single || (!arbiter.lost() && !arbiter.unconfirmed() && arbiter.confirmed_at() >= joined_at);
+    const bool confirmed = config.single || arbiter.HasConfirmedSince(joined_at);
     if (remains && !confirmed) return Prospect::kWait;
     if (remains && (remains->lineage != record->lineage || remains->epoch > record->epoch)) return Prospect::kSpool;
     if (mate.IsAliveAs(record->primary.incarnation)) {

@@ -30,7 +30,7 @@ Instant Membership::fence() const {
 }
 
 bool Membership::may_leave() const {
-  return is_displaced() && joining() && !joining()->remains && IsConfirmedSince(joining()->joined_at);
+  return is_displaced() && joining() && !joining()->remains && context_.arbiter.HasConfirmedSince(joining()->joined_at);
 }
 
 Instant Membership::confirmed_at() const {

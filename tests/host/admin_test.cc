@@ -119,8 +119,8 @@ TEST_F(AdminTest, LibraryNeverSeesAHeaderThatItWouldRecurseOn) {
   std::string ranges = "bytes=-";
   while (ranges.size() < 8000) ranges += ",-";
   for (const std::string& head : {"Range: " + ranges, "rAnGe:" + ranges, "Hitless-Signature: x\nRange: " + ranges}) {
-    EXPECT_EQ(ScreenedRequest::Of("GET /echo HTTP/1.1\r\n" + head + "\r\n\r\n").verdict,
-              ScreenedRequest::Verdict::kRefused);
+    EXPECT_EQ(ScreenedRequest::Of("GET /echo HTTP/1.1\r\n" + head + "\r\n\r\n").state,
+              ScreenedRequest::State::kRefused);
   }
   EXPECT_EQ(
       ScreenedRequest::Of("POST /a HTTP/1.1\r\nX: y\nRange: " + ranges + "\r\ncontent-length: 2\r\n\r\n{}more").text,

@@ -110,9 +110,9 @@ void Callers::Read(Caller& caller, Instant now) {
     return;
   }
   ScreenedRequest request = ScreenedRequest::Of(caller.text.append(buffer.data(), count));
-  if (request.verdict == ScreenedRequest::Verdict::kIncomplete) return;
+  if (request.state == ScreenedRequest::State::kIncomplete) return;
   Heed(caller, 0);
-  if (request.verdict == ScreenedRequest::Verdict::kRefused) {
+  if (request.state == ScreenedRequest::State::kRefused) {
     caller.text = BadRequest(request.text);
     return BeginReply(caller, now);
   }

@@ -12,7 +12,7 @@
 namespace hitless::host {
 namespace {
 
-constexpr Duration kVerdictLife = 1s;
+constexpr Duration kWayLasts = 1s;
 
 // The interface of the handshake's last packet; zero if the kernel does not say.
 unsigned ArrivalInterface(int connection) {
@@ -60,13 +60,13 @@ void PeersSide::Prepare(int listener) {
 }
 
 PeersSide::Way PeersSide::WayOf(int connection) {
-  if (const Instant now = Now(); now - asked_at_ > kVerdictLife) {
+  if (const Instant now = Now(); now - asked_at_ > kWayLasts) {
     asked_at_ = now;
-    verdicts_.clear();
+    ways_.clear();
   }
-  const auto [verdict, unknown] = verdicts_.try_emplace(ArrivalInterface(connection));
-  if (unknown) verdict->second = Judge(verdict->first);
-  return verdict->second;
+  const auto [way, unknown] = ways_.try_emplace(ArrivalInterface(connection));
+  if (unknown) way->second = Judge(way->first);
+  return way->second;
 }
 
 std::optional<PeersSide::Way> PeersSide::SharedWay() const {

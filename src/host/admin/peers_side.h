@@ -36,7 +36,7 @@ class PeersSide {
   Way Judge(unsigned interface) const;
 
   const Machine self_;
-  std::map<unsigned, Way> verdicts_;  // by interface index; asking the kernel takes the lock that a takeover needs
+  std::map<unsigned, Way> ways_;  // by interface index; asking the kernel takes the lock that a takeover needs
   Instant asked_at_ = kLongAgo;
 };
 

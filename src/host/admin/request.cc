@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kLongestKeptLine = 1024;
 constexpr std::string_view kEndOfHead = "\r\n\r\n";
 
-ScreenedRequest Refusal(std::string why) { return {ScreenedRequest::Verdict::kRefused, std::move(why)}; }
+ScreenedRequest Refusal(std::string why) { return {ScreenedRequest::State::kRefused, std::move(why)}; }
 
 bool IsPlainLine(std::string_view line) {
   return line.size() <= kLongestKeptLine && std::all_of(line.begin(), line.end(), absl::ascii_isprint);
@@ -47,8 +47,8 @@ ScreenedRequest ScreenedRequest::Of(std::string_view received) {
   const size_t body_at = head_size + kEndOfHead.size();
   if (body_size > kMaxRequestSize - std::min(body_at, kMaxRequestSize)) return Refusal("the request is too long");
   if (received.size() < body_at + body_size) return {};
-  return {Verdict::kWhole, fmt::format("{}\r\n{}:{}\r\n{}Content-Length: {}{}{}", lines.front(), kSignatureHeader,
-                                       signature, agent, body_size, kEndOfHead, received.substr(body_at, body_size))};
+  return {State::kWhole, fmt::format("{}\r\n{}:{}\r\n{}Content-Length: {}{}{}", lines.front(), kSignatureHeader,
+                                     signature, agent, body_size, kEndOfHead, received.substr(body_at, body_size))};
 }
 
 }  // namespace hitless::host

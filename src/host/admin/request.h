@@ -13,11 +13,11 @@ inline constexpr char kAgentOfEarlierCommands[] = "cpp-httplib/";
 // An HTTP request, as far as it has arrived. The library is shown only whole ones, and only the headers that we use:
 // for others it runs regular expressions that recurse once for each character, or builds gigabytes from a few bytes.
 struct ScreenedRequest {
-  enum class Verdict { kIncomplete, kWhole, kRefused };
+  enum class State { kIncomplete, kWhole, kRefused };
 
   static ScreenedRequest Of(std::string_view received);
 
-  Verdict verdict = Verdict::kIncomplete;
+  State state = State::kIncomplete;
   std::string text;  // the request for the library, or why it is refused
 };
 

@@ -53,9 +53,9 @@ ParityBlocks::Outcome ParityBlocks::Mend(Bytes& stream, Sectors sectors_from) co
   const size_t latest = latest_size();
   for (const Parity& parity : parities_) {
     stream.resize(std::max<size_t>(read, parity.size()));
-    const Parity::Verdict verdict = parity.Mend(std::span(stream).first(parity.size()));
-    if (!verdict.is_whole) continue;
-    Outcome outcome{.has_all = parity.size() == latest, .mended_block = verdict.mended_block};
+    const Parity::Repair repair = parity.Mend(std::span(stream).first(parity.size()));
+    if (!repair.is_whole) continue;
+    Outcome outcome{.has_all = parity.size() == latest, .mended_block = repair.mended_block};
     outcome.has_lost = HasLostLastSync(outcome, sectors_from);
     outcome.has_all &= !outcome.has_lost;
     return outcome;

@@ -183,13 +183,14 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, Reading& reading) {
 void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {
   // One AUTH covers the rest of the packet. To verify more would let a packet buy many passes over itself.
   context_.work += work::kSignature;
-  const AuthVerdict verdict = reading.authenticated ? AuthVerdict::kForged : Verify(tcb_.authentication, reading.rest);
-  reading.authenticated = verdict == AuthVerdict::kGenuine;
+  const Authenticity authenticity =
+      reading.authenticated ? Authenticity::kForged : Verify(tcb_.authentication, reading.rest);
+  reading.authenticated = authenticity == Authenticity::kGenuine;
   if (reading.authenticated) return;
   reading.stopped = true;
   ++context_.counters.authentication_failures;
   context_.Complain("authentication_failed", "an AUTH chunk that is wrong", reading.incoming.route);
-  if (verdict == AuthVerdict::kUnsupportedHmac) {
+  if (authenticity == Authenticity::kUnsupportedHmac) {
     reading.replies.AddCause(ReplyRoute(reading), ChunkType::kError, CauseCode::kUnsupportedHmac,
                              chunk.value().subspan(2, 2));
   }

@@ -92,16 +92,16 @@ void Sign(const Authentication& authentication, std::span<uint8_t> from_auth_on)
 }
 
 // RFC 4895, 6.3.
-AuthVerdict Verify(const Authentication& authentication, const wire::Chunks& from_auth_on) {
+Authenticity Verify(const Authentication& authentication, const wire::Chunks& from_auth_on) {
   const auto auth = wire::Auth::Parse(from_auth_on.front());
-  if (!auth || authentication.key.empty() || auth->key_id != kEmptySharedKey) return AuthVerdict::kForged;
-  if (!IsSupported(auth->hmac_id)) return AuthVerdict::kUnsupportedHmac;
+  if (!auth || authentication.key.empty() || auth->key_id != kEmptySharedKey) return Authenticity::kForged;
+  if (!IsSupported(auth->hmac_id)) return Authenticity::kUnsupportedHmac;
   const HmacAlgorithm algorithm{auth->hmac_id};
   const ByteView bytes = from_auth_on.bytes();
   const Digest expected = Hmac(algorithm, authentication.key,
                                {bytes.first(wire::Auth::kHeaderSize), Digest(DigestSize(algorithm)),
                                 bytes.subspan(wire::Auth::kHeaderSize + auth->hmac.size())});
-  return DigestsMatch(expected, auth->hmac) ? AuthVerdict::kGenuine : AuthVerdict::kForged;
+  return DigestsMatch(expected, auth->hmac) ? Authenticity::kGenuine : Authenticity::kForged;
 }
 
 }  // namespace hitless::sctp

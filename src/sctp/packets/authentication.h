@@ -20,9 +20,9 @@ size_t AuthChunkSize(const Authentication& authentication);
 void WriteBlankAuth(wire::Writer& writer, const Authentication& authentication);
 void Sign(const Authentication& authentication, std::span<uint8_t> from_auth_on);
 
-enum class AuthVerdict { kGenuine, kForged, kUnsupportedHmac };
+enum class Authenticity { kGenuine, kForged, kUnsupportedHmac };
 
 // `from_auth_on` begins with an AUTH chunk and runs to the end of the packet.
-AuthVerdict Verify(const Authentication& authentication, const wire::Chunks& from_auth_on);
+Authenticity Verify(const Authentication& authentication, const wire::Chunks& from_auth_on);
 
 }  // namespace hitless::sctp

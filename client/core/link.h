@@ -37,7 +37,6 @@ class Link {
   void OnRole(const frame::Role& role);
   bool Serves(const Lineage& lineage) const { return role_.serving && role_.lineage == lineage; }
   // Its first dial has neither failed nor led to a Role yet.
-  bool untried() const { return generation_ == 0; }
   bool IsAlive(Instant now) const { return state_ == State::kOpen && now < last_heard_ + 4 * frame::kRoleInterval; }
   // Whether this differs from the last reason for which the endpoint refused us.
   bool IsNewRefusal(const std::string& reason) { return std::exchange(refusal_, reason) != reason; }

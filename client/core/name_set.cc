@@ -12,14 +12,6 @@ constexpr size_t kMaxRanges = 4096;  // of an association: the most that fit amo
 
 void NameSet::Add(const MessageName& name, uint64_t last_tsn) { Add(KeyOf(name), {name.tsn, last_tsn}); }
 
-void NameSet::AddAll(const NameSet& other) {
-  for (const Generation* generation : {&other.earlier_, &other.recent_}) {
-    for (const auto& [key, ranges] : *generation) {
-      for (const Range range : ranges) Add(key, range);
-    }
-  }
-}
-
 void NameSet::Add(const Key& key, Range range) {
   if (recent_.size() == kAssociationsInGeneration) earlier_ = std::exchange(recent_, {});
   auto& ranges = recent_[key];

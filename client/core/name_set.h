@@ -15,7 +15,6 @@ class NameSet {
  public:
   // `last_tsn` is that of the message's last fragment.
   void Add(const MessageName& name, uint64_t last_tsn);
-  void AddAll(const NameSet& other);
   bool Contains(const MessageName& name) const;
   mailbox::ReleasedNames Of(const Lineage& lineage) const;
 

@@ -92,13 +92,6 @@ bool Transcript::TakeSessionOf(const Transcript& opener) {
   return true;
 }
 
-// A quarter of the room is left for the mark.
-void Transcript::SetForwarded(std::vector<Forwarded> forwarded) {
-  const size_t room = kMaxSizeUnmarked - std::min(EncodedSize(*this), kMaxSizeUnmarked);
-  forwarded.resize(std::min(forwarded.size(), room * 3 / 4 / Forwarded::kSize));
-  forwarded_ = std::move(forwarded);
-}
-
 bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
                          uint64_t moment) {
   if (protocol == Protocol::kUnreplayable && protocol_ == Protocol::kNone) {

@@ -52,8 +52,6 @@ struct Seniority {
 
 // A Diameter request that a relay has sent to this peer, and whose answer it has not read.
 struct Forwarded {
-  static constexpr size_t kSize = 12;  // encoded
-
   uint64_t request = 0;     // see IdentityOfRequest
   uint32_t hop_by_hop = 0;  // as the peer has it
 
@@ -98,7 +96,6 @@ class Transcript {
   bool TakeSessionOf(const Transcript& opener);
   void Part(Parting parting) { parting_ = parting; }
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
-  void SetForwarded(std::vector<Forwarded> forwarded);  // as many as there is room for
   std::vector<Forwarded> TakeForwarded() { return std::exchange(forwarded_, {}); }
   void SetLink(Link link) { link_ = link; }
   void SetDialled(uint32_t checksum) { dialled_ = checksum; }

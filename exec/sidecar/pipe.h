@@ -84,7 +84,6 @@ class Pipe {
 
   int descriptor() const { return ours_.get(); }
   const std::deque<Record>& records() const { return records_; }
-  uint64_t last_serial() const { return last_serial_; }
   bool has_unread() const { return written_ != 0; }
 
  private:

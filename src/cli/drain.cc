@@ -1,10 +1,7 @@
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "cli/pair.h"
 #include "cli/settings.h"
-#include "host/system/clock.h"
 
 namespace hitless::cli {
 namespace {
@@ -13,14 +10,6 @@ namespace {
 constexpr Duration kForNewPrimary = 5s;
 // The peers' paths to a machine that has just returned count a moment after the pair is redundant.
 constexpr Duration kForPaths = 2s;
-
-absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair, Duration patience) {
-  for (const Instant give_up = host::Now() + patience;; std::this_thread::sleep_for(50ms)) {
-    pair.Refresh();
-    const absl::StatusOr<Duration> cost = pair.CostOfStopping(pair.nodes.front());
-    if (cost.ok() || host::Now() > give_up) return cost;
-  }
-}
 
 // The node will come back with the file as it is now. What cannot be found out is no objection.
 absl::Status CheckThatPeersWillFindIt(const host::Config& config, const Pair& pair) {
@@ -49,13 +38,13 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
   if (!force) pair.RepeatSlowChecks(self);
   if (self.Is("primary") || !force) pair.AwaitSelfTests(/*needs_standby=*/self.Is("primary"));
   absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
-  if (!cost.ok() && !force && self.redundant_pair()) cost = AwaitSafeToStop(pair, kForPaths);
+  if (!cost.ok() && !force && self.redundant_pair()) cost = pair.AwaitSafeToStop(self, kForPaths);
   if (absl::Status edit = CheckThatPeersWillFindIt(config, pair); cost.ok() && !edit.ok()) cost = edit;
   bool switched = false;
   if (self.Is("primary") && (cost.ok() || force)) {
     const absl::Status switchover = pair.SwitchOver(force).status();
     switched = switchover.ok();
-    cost = !switched ? switchover : cost.ok() ? AwaitSafeToStop(pair, kForNewPrimary) : cost;
+    cost = !switched ? switchover : cost.ok() ? pair.AwaitSafeToStop(self, kForNewPrimary) : cost;
   }
   const std::string risk(cost.status().message());
   if (!cost.ok() && !force) {

@@ -5,12 +5,8 @@
 namespace hitless::cli {
 
 Outcome HandOver(const host::Config& config, const std::string& application, Format format) {
-  const Json request = {{"application", application}};
-  const Pair pair = Pair::Around(config);
-  const absl::StatusOr<const Node*> primary = pair.Primary();
-  if (!primary.ok()) return primary.status();
-  if (absl::Status status = (*primary)->client.Command("/hand-over", request.dump()).status(); !status.ok())
-    return status;
+  const auto reply = Pair::Around(config).CommandPrimary("/hand-over", {{"application", application}});
+  if (!reply.ok()) return reply.status();
   if (format == Format::kJson) {
     PrintJson({{"result", "done"}, {"application", application}});
   } else {

@@ -2,11 +2,11 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <numeric>
 
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/pair.h"
+#include "host/config/section.h"
 #include "host/daemon/role_hook.h"
 #include "host/version.h"
 
@@ -14,20 +14,6 @@ namespace hitless::cli {
 namespace {
 
 using Config = const host::Config&;
-
-size_t EditDistance(std::string_view from, std::string_view to) {
-  std::vector<size_t> row(to.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char letter : from) {
-    size_t diagonal = row[0]++;
-    for (size_t index = 0; index < to.size(); ++index) {
-      const size_t replaced = diagonal + (letter == to[index] ? 0 : 1);
-      diagonal = row[index + 1];
-      row[index + 1] = std::min({replaced, row[index] + 1, diagonal + 1});
-    }
-  }
-  return row.back();
-}
 
 // Not CLI11's `envname`: every subcommand shares the variable, and one that was not chosen would overwrite --config.
 std::string DefaultConfigFile() {
@@ -111,7 +97,7 @@ class CommandLine {
   std::string NearestCommand(const std::string& word) const {
     std::vector<std::pair<size_t, std::string>> ranked;
     for (const CLI::App* command : app_.get_subcommands({})) {
-      ranked.emplace_back(EditDistance(word, command->get_name()), command->get_name());
+      ranked.emplace_back(host::EditDistance(word, command->get_name()), command->get_name());
     }
     return std::min_element(ranked.begin(), ranked.end())->second;
   }

@@ -221,6 +221,11 @@ std::optional<std::string> Pair::AbsentReaderOfSpool() const {
   return std::nullopt;
 }
 
+absl::StatusOr<std::string> Pair::CommandPrimary(const std::string& path, const Json& request) const {
+  const absl::StatusOr<const Node*> primary = Primary();
+  return primary.ok() ? (*primary)->client.Command(path, request.dump()) : primary.status();
+}
+
 absl::StatusOr<Json> Pair::FailoverMethods() const {
   const absl::StatusOr<const Node*> primary = Primary();
   return primary.ok() ? ParseReply((*primary)->client.Query("/failover-methods")) : primary.status();
@@ -245,6 +250,14 @@ absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
   return absl::FailedPreconditionError(
       fmt::format("{} exposed associations send to it, and could stall for {}; see `hitless associations --exposed`",
                   Text(loss.at("exposed")), TimeText(stall)));
+}
+
+absl::StatusOr<Duration> Pair::AwaitSafeToStop(const Node& node, Duration patience) {
+  for (const Instant give_up = host::Now() + patience;; std::this_thread::sleep_for(50ms)) {
+    Refresh();
+    const absl::StatusOr<Duration> cost = CostOfStopping(node);
+    if (cost.ok() || host::Now() > give_up) return cost;
+  }
 }
 
 absl::StatusOr<Json> Pair::SwitchOver(bool force) {

@@ -48,10 +48,13 @@ struct Pair {
   // The application of a spool whose messages nobody is attached to read, if there is one. Nobody ever is for those
   // that were set aside.
   std::optional<std::string> AbsentReaderOfSpool() const;
+  absl::StatusOr<std::string> CommandPrimary(const std::string& path, const Json& request = Json::object()) const;
   absl::StatusOr<Json> FailoverMethods() const;  // the primary's /failover-methods
 
   // Fails, with the reason, unless `node` can be stopped without breaking the promises. Returns the stall to expect.
   absl::StatusOr<Duration> CostOfStopping(const Node& node) const;
+  // The same once that has succeeded, or has failed for so long.
+  absl::StatusOr<Duration> AwaitSafeToStop(const Node& node, Duration patience);
   // Returns once the successor is serving, with its status.
   absl::StatusOr<Json> SwitchOver(bool force);
   // A new standby takes a moment to show that it could serve. Returns when the pair has no flaw, or has one for good.

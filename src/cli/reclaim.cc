@@ -72,12 +72,7 @@ absl::Status RelieveSpare(Pair& pair, bool force) {
   absl::Status risk = pair.CostOfStopping(holder).status();
   if (!holder.Is("primary") || (!risk.ok() && !force)) return force ? absl::OkStatus() : risk;
   if (absl::Status status = pair.SwitchOver(force).status(); !status.ok()) return status;
-  for (const Instant give_up = host::Now() + kSettleTimeout; !force; std::this_thread::sleep_for(50ms)) {
-    pair.Refresh();
-    risk = pair.CostOfStopping(holder).status();
-    if (risk.ok() || host::Now() > give_up) return risk;
-  }
-  return absl::OkStatus();
+  return force ? absl::OkStatus() : pair.AwaitSafeToStop(holder, kSettleTimeout).status();
 }
 
 Outcome Reclaim(const host::Config& config, bool force, Format format) {

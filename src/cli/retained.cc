@@ -17,7 +17,7 @@ using host::Archive;
 absl::Status AskOfRetained(const Pair& pair, const std::string& application, const char* path, const auto& take_page) {
   Json request = {{"application", application}, {"after", 0}, {"through", UINT64_MAX}};
   for (;;) {
-    const absl::StatusOr<Json> page = ParseReply((*pair.Primary())->client.Command(path, request.dump()));
+    const absl::StatusOr<Json> page = ParseReply(pair.CommandPrimary(path, request));
     if (!page.ok()) return page.status();
     take_page(*page);
     if (page->at("after") == request.at("after")) return absl::OkStatus();

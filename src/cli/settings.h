@@ -5,8 +5,6 @@
 
 namespace hitless::cli {
 
-absl::StatusOr<host::Settings> RunningSettings(const Node& node);
-
 // The parts of `config` that differ from what a gateway is running with. For the mate, only those that must not.
 absl::StatusOr<std::vector<std::string>> DifferencesFrom(const Node& node, const host::Config& config);
 

@@ -28,11 +28,8 @@ absl::StatusOr<std::vector<std::string>> AwaitGivenUp(Pair& pair, const std::str
 
 Outcome SpoolGiveUp(const host::Config& config, const std::string& machine, Format format) {
   Pair pair = Pair::Around(config);
-  const absl::StatusOr<const Node*> primary = pair.Primary();
-  if (!primary.ok()) return primary.status();
-  const Json request = {{"machine", machine}};
-  if (absl::Status status = (*primary)->client.Command("/spool/give-up", request.dump()).status(); !status.ok())
-    return status;
+  const auto reply = pair.CommandPrimary("/spool/give-up", {{"machine", machine}});
+  if (!reply.ok()) return reply.status();
   const absl::StatusOr<std::vector<std::string>> others = AwaitGivenUp(pair, machine);
   if (!others.ok()) return others.status();
   if (format == Format::kJson) {

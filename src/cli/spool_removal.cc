@@ -39,10 +39,7 @@ bool IsRemovalSettled(const Pair& pair, spool::Folder& folder, const spool::Inde
 
 absl::Status AwaitRemovals(Pair& pair, spool::Folder& folder, std::span<const spool::Index> spools) {
   const auto is_settled = [&](const spool::Index& each) { return IsRemovalSettled(pair, folder, each); };
-  const auto is_safe = [&] {
-    const absl::StatusOr<const Node*> primary = pair.Primary();
-    return pair.nodes.size() == 1 || (primary.ok() && (*primary)->client.Command("/sync").ok());
-  };
+  const auto is_safe = [&] { return pair.nodes.size() == 1 || pair.CommandPrimary("/sync").ok(); };
   for (const Instant give_up = host::Now() + kRemovalTimeout; host::Now() < give_up;) {
     std::this_thread::sleep_for(kRemovalPoll);
     pair.Refresh();

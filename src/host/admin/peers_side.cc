@@ -1,11 +1,9 @@
 #include "host/admin/peers_side.h"
 
 #include <absl/algorithm/container.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 
-#include <bit>
-
+#include "host/kernel/inspection.h"
 #include "host/system/clock.h"
 #include "host/system/socket.h"
 
@@ -28,28 +26,6 @@ unsigned ArrivalInterface(int connection) {
     }
   }
   return 0;
-}
-
-IpAddress AddressIn(const sockaddr* raw, int family) {
-  SocketAddress address;
-  std::memcpy(address.raw(), raw, family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
-  return address.address();
-}
-
-std::vector<IpNetwork> AddressesOn(std::string_view interface) {
-  std::vector<IpNetwork> addresses;
-  ifaddrs* all = nullptr;
-  if (getifaddrs(&all) != 0) return addresses;
-  for (const ifaddrs* each = all; each; each = each->ifa_next) {
-    const int family = each->ifa_addr ? each->ifa_addr->sa_family : AF_UNSPEC;
-    const std::string_view label = each->ifa_name;  // such as "eth0:1"
-    if (label.substr(0, label.find(':')) != interface || (family != AF_INET && family != AF_INET6)) continue;
-    IpNetwork& network = addresses.emplace_back(IpNetwork{AddressIn(each->ifa_addr, family)});
-    const IpAddress mask = AddressIn(each->ifa_netmask, family);
-    for (const uint8_t byte : mask.bytes()) network.prefix_length += std::popcount(byte);
-  }
-  freeifaddrs(all);
-  return addresses;
 }
 
 }  // namespace
@@ -81,7 +57,7 @@ PeersSide::Way PeersSide::Judge(unsigned interface) const {
   char name[IF_NAMESIZE];
   if (!if_indextoname(interface, name)) return {};
   if (std::string_view(name) == "lo") return {.is_local = true};
-  const std::vector<IpNetwork> networks = AddressesOn(name);
+  const std::vector<IpNetwork> networks = kernel::LocalAddresses(name);
   const auto has = [&](const IpAddress& address) {
     return std::ranges::count(networks, address, &IpNetwork::address) > 0;
   };

@@ -17,7 +17,7 @@ constexpr Duration kSlowestResend = 80ms;
 
 class EmbeddedClient : public Store {
  public:
-  EmbeddedClient(Config config, UdpAddress server, FileDescriptor socket)
+  EmbeddedClient(Config config, SocketAddress server, FileDescriptor socket)
       : config_(std::move(config)), server_(server), socket_(std::move(socket)) {}
 
   void Read(Done done) override { Ask({}, std::move(done)); }
@@ -71,7 +71,7 @@ class EmbeddedClient : public Store {
     if (now < waiting.send_at) return;
     for (const Bytes& key : config_.keys) {
       const Bytes datagram = Seal(waiting.question, key);
-      sendto(socket_.get(), datagram.data(), datagram.size(), 0, server_.get(), server_.size);
+      sendto(socket_.get(), datagram.data(), datagram.size(), 0, server_.raw(), server_.size());
     }
     waiting.send_at = now + waiting.backoff;
     waiting.backoff = std::min(2 * waiting.backoff, kSlowestResend);
@@ -114,7 +114,7 @@ class EmbeddedClient : public Store {
   }
 
   const Config config_;
-  UdpAddress server_;
+  SocketAddress server_;
   const FileDescriptor socket_;
   std::mutex mutex_;
   std::map<uint64_t, Waiting> waiting_;  // by nonce
@@ -125,9 +125,9 @@ class EmbeddedClient : public Store {
 
 absl::StatusOr<std::unique_ptr<Store>> ConnectToEmbedded(const Config& config) {
   if (config.endpoints.size() != 1) return absl::InvalidArgumentError("the embedded arbiter has exactly one endpoint");
-  const auto server = UdpAddress::Resolve(config.endpoints.front());
+  const auto server = Resolve(config.endpoints.front());
   if (!server.ok()) return server.status();
-  FileDescriptor socket(::socket(server->storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor socket(::socket(server->family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.valid()) return SystemError("open a socket to the arbiter");
   return std::make_unique<EmbeddedClient>(config, *server, std::move(socket));
 }

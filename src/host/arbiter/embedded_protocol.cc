@@ -32,7 +32,7 @@ bool IsSignedWith(ByteView datagram, ByteView key) {
   return CRYPTO_memcmp(expected.data(), datagram.last(expected.size()).data(), expected.size()) == 0;
 }
 
-absl::StatusOr<UdpAddress> UdpAddress::Resolve(const std::string& host_and_port) {
+absl::StatusOr<SocketAddress> Resolve(const std::string& host_and_port) {
   const size_t colon = host_and_port.rfind(':');
   if (colon == std::string::npos) {
     return absl::InvalidArgumentError(fmt::format("write the arbiter's address \"{}\" as host:port", host_and_port));
@@ -46,16 +46,10 @@ absl::StatusOr<UdpAddress> UdpAddress::Resolve(const std::string& host_and_port)
     return absl::InvalidArgumentError(
         fmt::format("cannot resolve the arbiter's address \"{}\": {}", host_and_port, gai_strerror(error)));
   }
-  UdpAddress address{.size = found->ai_addrlen};
-  std::memcpy(&address.storage, found->ai_addr, found->ai_addrlen);
+  SocketAddress address;
+  std::memcpy(address.raw(), found->ai_addr, found->ai_addrlen);
   freeaddrinfo(found);
   return address;
-}
-
-std::string UdpAddress::ToString() const {
-  std::array<char, NI_MAXHOST> host{};
-  getnameinfo(reinterpret_cast<const sockaddr*>(&storage), size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
-  return host.data();
 }
 
 }  // namespace hitless::host::arbiter

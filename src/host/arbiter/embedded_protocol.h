@@ -1,9 +1,8 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include "base/codec.h"
 #include "host/arbiter/store.h"
+#include "host/system/socket.h"
 
 // The embedded arbiter speaks UDP: every request may be repeated, so there is no connection to be cold or stuck.
 //
@@ -53,13 +52,6 @@ std::optional<Message> Peek(ByteView datagram) {
   return raw ? DecodeRecordAs<Message>(*raw) : std::nullopt;
 }
 
-struct UdpAddress {
-  sockaddr_storage storage{};
-  socklen_t size = sizeof storage;
-
-  static absl::StatusOr<UdpAddress> Resolve(const std::string& host_and_port);
-  std::string ToString() const;
-  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
-};
+absl::StatusOr<SocketAddress> Resolve(const std::string& host_and_port);
 
 }  // namespace hitless::host::arbiter

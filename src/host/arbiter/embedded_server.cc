@@ -31,7 +31,7 @@ class Server : public EmbeddedServer {
 
  private:
   struct Reply {
-    UdpAddress to;
+    SocketAddress to;
     Bytes datagram;
     std::string swap_line;
   };
@@ -41,15 +41,16 @@ class Server : public EmbeddedServer {
     std::vector<Reply> replies;
     for (int count = 0; count < kMaxBatch; ++count) {
       std::array<uint8_t, kMaxDatagram> buffer;
-      UdpAddress from;
-      const ssize_t size = recvfrom(socket_.get(), buffer.data(), buffer.size(), 0, from.get(), &from.size);
+      SocketAddress from;
+      socklen_t from_size = sizeof from;
+      const ssize_t size = recvfrom(socket_.get(), buffer.data(), buffer.size(), 0, from.raw(), &from_size);
       if (size < 0) break;
       if (const auto question = Authenticate(ByteView(buffer.data(), size), from))
         replies.push_back(Serve(*question, from));
     }
     if (absl::Status status = database_.Commit(); !status.ok()) return status;
     for (Reply& reply : replies) {
-      sendto(socket_.get(), reply.datagram.data(), reply.datagram.size(), 0, reply.to.get(), reply.to.size);
+      sendto(socket_.get(), reply.datagram.data(), reply.datagram.size(), 0, reply.to.raw(), reply.to.size());
     }
     for (const Reply& reply : replies) {
       if (config_.on_swap && !reply.swap_line.empty()) config_.on_swap(reply.swap_line);
@@ -62,7 +63,7 @@ class Server : public EmbeddedServer {
     return own == config_.keys.end() ? config_.shared_key : own->second;
   }
 
-  std::optional<Question> Authenticate(ByteView datagram, const UdpAddress& from) {
+  std::optional<Question> Authenticate(ByteView datagram, const SocketAddress& from) {
     auto question = Peek<Question>(datagram);
     if (question && IsSignedWith(datagram, KeyOf(question->pair))) return question;
     const std::string why = !question ? "it is no request, or one of another version"
@@ -70,11 +71,11 @@ class Server : public EmbeddedServer {
                                 ? fmt::format("there is no key for the pair \"{:.64}\"", question->pair)
                                 : fmt::format("it is not signed with the key of the pair \"{:.64}\"", question->pair);
     log_.Write(Severity::kWarning, "arbiter_refused",
-               fmt::format("Ignored a datagram from {}: {}.", from.ToString(), why));
+               fmt::format("Ignored a datagram from {}: {}.", from.address().ToString(), why));
     return std::nullopt;
   }
 
-  Reply Serve(const Question& question, const UdpAddress& from) {
+  Reply Serve(const Question& question, const SocketAddress& from) {
     const std::string before = question.swap ? database_.Read(question.pair).record : "";
     const bool swapped = question.swap && database_.CompareAndSwap(question.pair, *question.swap);
     Stored stored = database_.Read(question.pair);
@@ -100,16 +101,16 @@ class Server : public EmbeddedServer {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<EmbeddedServer>> EmbeddedServer::Open(ServerConfig config, EventLog& log) {
-  auto address = UdpAddress::Resolve(config.listen);
+  auto address = Resolve(config.listen);
   if (!address.ok()) return address.status();
   EmbeddedDatabase database(config.data, config.new_identity);
   if (absl::Status status = database.Commit(); !status.ok()) return status;
 
-  FileDescriptor socket(::socket(address->storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket.valid() || bind(socket.get(), address->get(), address->size) < 0) {
+  FileDescriptor socket(::socket(address->family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.valid() || bind(socket.get(), address->raw(), address->size()) < 0) {
     return SystemError("listen on " + config.listen);
   }
-  setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBuffer, sizeof kReceiveBuffer);
+  SetOption(socket.get(), SOL_SOCKET, SO_RCVBUF, kReceiveBuffer);
   return std::make_unique<Server>(std::move(config), log, std::move(database), std::move(socket));
 }
 

@@ -16,6 +16,18 @@ constexpr std::string_view kNameRule = "a name of 1 to 64 letters, digits, '-' a
 
 size_t LineOf(const toml::node& node) { return std::max<size_t>(1, node.source().begin.line); }
 
+std::string Suggestion(std::string_view unknown, const std::vector<std::string_view>& known) {
+  const auto nearest = std::min_element(known.begin(), known.end(), [&](std::string_view a, std::string_view b) {
+    return EditDistance(unknown, a) < EditDistance(unknown, b);
+  });
+  if (nearest != known.end() && EditDistance(unknown, *nearest) <= std::min<size_t>(3, unknown.size() / 2)) {
+    return fmt::format("did you mean `{}`?", *nearest);
+  }
+  return fmt::format("use one of: {}", fmt::join(known, ", "));
+}
+
+}  // namespace
+
 size_t EditDistance(std::string_view a, std::string_view b) {
   std::vector<size_t> row(b.size() + 1);
   std::iota(row.begin(), row.end(), 0);
@@ -28,18 +40,6 @@ size_t EditDistance(std::string_view a, std::string_view b) {
   }
   return row.back();
 }
-
-std::string Suggestion(std::string_view unknown, const std::vector<std::string_view>& known) {
-  const auto nearest = std::min_element(known.begin(), known.end(), [&](std::string_view a, std::string_view b) {
-    return EditDistance(unknown, a) < EditDistance(unknown, b);
-  });
-  if (nearest != known.end() && EditDistance(unknown, *nearest) <= std::min<size_t>(3, unknown.size() / 2)) {
-    return fmt::format("did you mean `{}`?", *nearest);
-  }
-  return fmt::format("use one of: {}", fmt::join(known, ", "));
-}
-
-}  // namespace
 
 bool IsName(std::string_view text) {
   return !text.empty() && text.size() <= kMaxNameSize &&

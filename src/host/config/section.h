@@ -14,6 +14,8 @@
 
 namespace hitless::host {
 
+size_t EditDistance(std::string_view a, std::string_view b);  // for "did you mean"
+
 // Everything that is wrong with one file, so that the operator can mend it all at once.
 class Problems {
  public:

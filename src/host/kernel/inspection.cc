@@ -39,29 +39,31 @@ Inspection Inspection::Of(const Config& config) {
   return found;
 }
 
-bool IsLocalAddress(const IpAddress& address) {
-  if (IpNetwork::Parse("127.0.0.0/8")->Contains(address)) return true;
+std::vector<IpNetwork> LocalAddresses(std::optional<std::string_view> interface) {
+  std::vector<IpNetwork> found;
   ifaddrs* all = nullptr;
-  if (getifaddrs(&all) != 0) return false;
-  bool found = false;
-  for (const ifaddrs* each = all; each; each = each->ifa_next) found = found || AddressOf(each->ifa_addr) == address;
+  if (getifaddrs(&all) != 0) return found;
+  for (const ifaddrs* each = all; each; each = each->ifa_next) {
+    const std::optional<IpAddress> address = AddressOf(each->ifa_addr), mask = AddressOf(each->ifa_netmask);
+    const std::string_view label = each->ifa_name;  // such as "eth0:1"
+    if (!address || !mask || (interface && label.substr(0, label.find(':')) != interface)) continue;
+    IpNetwork& network = found.emplace_back(IpNetwork{*address});
+    for (const uint8_t octet : mask->bytes()) network.prefix_length += std::popcount(octet);
+  }
   freeifaddrs(all);
   return found;
 }
 
+bool IsLocalAddress(const IpAddress& address) {
+  return IpNetwork::Parse("127.0.0.0/8")->Contains(address) ||
+         std::ranges::count(LocalAddresses(), address, &IpNetwork::address) > 0;
+}
+
 std::optional<IpAddress> AddressBeside(const IpAddress& other, const std::string& interface) {
-  ifaddrs* all = nullptr;
-  if (getifaddrs(&all) != 0) return std::nullopt;
-  std::optional<IpAddress> found;
-  for (const ifaddrs* each = all; each && !found; each = each->ifa_next) {
-    const std::optional<IpAddress> address = AddressOf(each->ifa_addr), mask = AddressOf(each->ifa_netmask);
-    if (!address || !mask || address == other || each->ifa_name != interface) continue;
-    IpNetwork subnet = {*address};
-    for (const uint8_t octet : mask->bytes()) subnet.prefix_length += std::popcount(octet);
-    if (subnet.Contains(other)) found = address;
+  for (const IpNetwork& own : LocalAddresses(interface)) {
+    if (own.address != other && own.Contains(other)) return own.address;
   }
-  freeifaddrs(all);
-  return found;
+  return std::nullopt;
 }
 
 }  // namespace hitless::host::kernel

@@ -23,6 +23,7 @@ struct Inspection {
   static Inspection Of(const Config& config);
 };
 
+std::vector<IpNetwork> LocalAddresses(std::optional<std::string_view> interface = {});  // or of any
 bool IsLocalAddress(const IpAddress& address);
 // One that the interface has, in the subnet of `other` but not `other` itself.
 std::optional<IpAddress> AddressBeside(const IpAddress& other, const std::string& interface);

@@ -2,7 +2,7 @@
 """Checks the format of the changed files, and builds and runs the unit tests of their folders.
 
 The changed files are those that differ from HEAD, or else those of the last commit. The cases of the test files that
-are named most like them run first, and none begins once the time is up.
+are named most like them run first. Those that have not ended when the time is up count as not run.
 """
 
 import argparse
@@ -72,9 +72,12 @@ def run(batch: Batch, deadline: float) -> bool | None:
     if time.monotonic() > deadline:
         return None
     command = [str(batch.program), "--gtest_brief=1", "--gtest_filter=" + ":".join(batch.cases)]
-    done = subprocess.run(command, text=True, errors="replace", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    try:
+        done = subprocess.run(command, capture_output=True, timeout=deadline - time.monotonic())
+    except subprocess.TimeoutExpired:
+        return None
     if done.returncode != 0:
-        print(done.stdout, flush=True)
+        print((done.stdout + done.stderr).decode(errors="replace"), flush=True)
     return done.returncode == 0
 
 

@@ -1,22 +1,24 @@
 """Two single gateways on the loopback: `near` listens for the application under test, and `far` dials it."""
 
-import os
 import secrets
+import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import hitless
 
-BIN = Path(os.environ["HITLESS_BIN"])
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+import sites
+
+BIN = sites.BIN
 TIMEOUT_S = 20
 
 _CONFIGURATION = """
 pair = "{name}"
-node = "a"
 key_file = "app.key"
-state_dir = "{name}-state"
-run_dir = "{name}"
 realtime_priority = 0
 nodes.a = {{ service = "{address}/8", management = "{address}" }}
 application = [{{ name = "app", {application} key_file = "app.key" }}]
@@ -41,34 +43,34 @@ def make_credentials(folder):
 
 
 class Gateway:
+    """A site with a single gateway."""
+
     def __init__(self, folder, name, address, settings, application=""):
-        self.address = address
-        self.socket = folder / name / "application.sock"
-        self._configuration = folder / f"{name}.toml"
-        self._configuration.write_text(
-            _CONFIGURATION.format(name=name, address=address, settings=settings, application=application)
-        )
+        self._site, self._name = sites.Site(folder), name
+        self._site.keeps_logs, self._site.timeout_s = False, TIMEOUT_S
+        settings = _CONFIGURATION.format(name=name, address=address, settings=settings, application=application)
+        self._site.configure(name, settings, node="a", state_dir=f"{name}-state", run_dir=name)
+        self.address, self.socket = address, self._site.endpoint(name)
         self.start()
 
     def start(self):
-        self._process = subprocess.Popen([BIN / "hitless", "run", "--config", self._configuration])
+        self._site.start(self._name)
 
     def reload(self):
-        subprocess.run([BIN / "hitless", "reload", "--config", self._configuration], check=True)
+        self._site.run(self._name, "reload", check=True)
 
     def edit(self, before, after):
-        self._configuration.write_text(self._configuration.read_text().replace(before, after))
+        file = self._site.folder / f"{self._name}.toml"
+        file.write_text(file.read_text().replace(before, after))
 
     def signal(self, number):
-        self._process.send_signal(number)
+        self._site.processes[self._name].send_signal(number)
 
     def stop(self):
-        self._process.terminate()
-        return self._process.wait(TIMEOUT_S)
+        return self._site.kill(self._name, number=signal.SIGTERM)[0]
 
     def kill(self):
-        self._process.kill()
-        self._process.wait()
+        self._site.kill(self._name)
 
 
 class Listener:

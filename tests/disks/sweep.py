@@ -72,7 +72,7 @@ def recover(site, sacked):
 
     def is_done(events):
         for name in PROCESSES:
-            if site.procs[name].poll() is not None:
+            if site.processes[name].poll() is not None:
                 if name == "arbiter" and FAULTS != "calls":
                     sh("rm -f arbiter/*")  # as the runbook says
                 site.start(name)
@@ -91,8 +91,8 @@ def failed_calls(site):
     for number in range(1, 10_000):
         site.prefix[PROCESS] = [
             "env",
-            f"LD_PRELOAD={site.dir}/failing.so",
-            f"FAIL_UNDER={site.dir}/{FOLDER}",
+            f"LD_PRELOAD={site.folder}/failing.so",
+            f"FAIL_UNDER={site.folder}/{FOLDER}",
             f"FAIL_CALL={number}",
         ]
         yield f"call {number}"

@@ -3,11 +3,15 @@
 import json
 import os
 import subprocess
+import sys
 import tempfile
-import time
 from pathlib import Path
 
-BIN = Path(os.environ["HITLESS_BIN"])
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+import sites
+
+BIN, is_redundant = sites.BIN, sites.is_redundant
 os.environ["PATH"] = f"{BIN}:{os.environ['PATH']}:/usr/sbin"
 PRIVILEGED = os.geteuid() == 0
 
@@ -19,11 +23,7 @@ PATIENCE = "[failover]\nheartbeat_interval_ms = 20\nsuspect_after_ms = 400\nslow
 
 
 def eventually(condition, seconds=10):
-    deadline = time.monotonic() + seconds
-    while not (result := condition()):
-        assert time.monotonic() < deadline, "it did not happen in time"
-        time.sleep(0.02)
-    return result
+    return sites.eventually(condition, seconds, pause_s=0.02)
 
 
 class Host:
@@ -117,11 +117,6 @@ class Gateway:
         url = f"http://{self.management}:7412{path}"
         output = self.host.run("curl", "-s", "--noproxy", "*", "-w", "%{http_code}", *options, url).stdout
         return int(output[-3:]), output[:-3]
-
-
-def is_redundant(status):
-    """Version 2.0.1 calls that protected."""
-    return status.get("redundant", status.get("protected"))
 
 
 def await_protection(*gateways):

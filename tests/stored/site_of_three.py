@@ -1,25 +1,24 @@
 """A pair with its arbiter, and a single gateway that dials it, all on the loopback."""
 
-import json
-import os
-import subprocess
-import time
+import functools
+import sys
 from pathlib import Path
 
 import hitless
 
-HITLESS = Path(os.environ["HITLESS_BIN"]) / "hitless"
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+import sites
+
+HITLESS = sites.BIN / "hitless"
 TIMEOUT_S = 20
 # Each fills a block of a spool, so that a cursor can stand between two.
 PAYLOADS = [f"message {number} ".encode() * 7000 for number in range(6)]
 
 _COMMON = """
-node = "{node}"
 key_file = "site.key"
-state_dir = "{name}"
-run_dir = "run-{name}"
 realtime_priority = 0
-application = [{{ name = "app" }}]
+application = [{ name = "app" }]
 """
 _PAIR = """
 pair = "stored"
@@ -37,50 +36,23 @@ dial = [{ addresses = ["127.0.0.1"], port = 7, application = "app", redial_after
 """
 
 
-def until(condition):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not (result := condition()):
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-    return result
+until = functools.partial(sites.eventually, timeout_s=TIMEOUT_S, pause_s=0.02)
 
 
-class Site:
+class Site(sites.Site):
+    arbiter_options = "--listen", "127.0.0.7:7413", "--data", "arbiter", "--key-file", "site.key"
+    keeps_logs = False
+
     def __init__(self, folder):
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        self.folder = folder
-        self._processes = {}
+        super().__init__(folder)
+        sites.add_to_loopback()
         (folder / "site.key").write_text("0123456789abcdef0123456789abcdef")
         for name, node, settings in ("a", "a", _PAIR), ("b", "b", _PAIR), ("peer", "a", _PEER):
-            (folder / f"{name}.toml").write_text(_COMMON.format(name=name, node=node) + settings)
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.kill(*self._processes)
-
-    def start(self, *names):
-        for name in names:
-            arbiter = ["arbiter", "--listen", "127.0.0.7:7413", "--data", "arbiter", "--key-file", "site.key"]
-            arguments = arbiter if name == "arbiter" else ["run", f"{name}.toml"]
-            self._processes[name] = subprocess.Popen([HITLESS, *arguments], cwd=self.folder)
-
-    def kill(self, *names):
-        for name in names:
-            self._processes[name].kill()
-            self._processes[name].wait()
-
-    def ask(self, name, *command):
-        command = [HITLESS, *command, "--json", "--config", f"{name}.toml"]
-        return json.loads(subprocess.run(command, cwd=self.folder, capture_output=True).stdout or "{}")
-
-    def process_id(self, name):
-        return self._processes[name].pid
+            self.configure(name, _COMMON + settings, node=node, state_dir=name, run_dir=f"run-{name}")
 
     def attach(self, *names):
-        sockets = [self.folder / f"run-{name}/application.sock" for name in names]
-        return hitless.Client("app", sockets, auto_commit=False, pair="stored" if names[0] in "ab" else "peer")
+        pair = "stored" if names[0] in "ab" else "peer"
+        return hitless.Client("app", map(self.endpoint, names), auto_commit=False, pair=pair)
 
 
 def receive(client, kind, count=1):

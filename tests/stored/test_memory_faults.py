@@ -34,7 +34,7 @@ def test_application_gets_the_message_as_it_arrived(tmp_path_factory, mask, prim
             with site.attach("a", "b") as application:
                 peer.send(hitless.Message(up.association, _MESSAGE), TIMEOUT_S)
                 receive(application, hitless.Message)
-            assert _damage(site.process_id("a"), mask) > 0
+            assert _damage(site.processes["a"].pid, mask) > 0
             with site.attach("a", "b") as application:
                 assert [each.payload for each in receive(application, hitless.Message)] == [_MESSAGE]
             assert site.ask(primary, "status")["role"] == "primary"

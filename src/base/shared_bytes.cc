@@ -1,6 +1,8 @@
 #include "base/shared_bytes.h"
 
 #include <algorithm>
+#include <array>
+#include <mutex>
 
 #include "base/assert.h"
 
@@ -10,6 +12,36 @@ namespace {
 constexpr size_t kSharedBlockSize = 64 * kKiB - kCacheLine;  // With its count, it fills one of the allocator's sizes.
 constexpr size_t kLargestInCommonBlock = kSharedBlockSize / 8;
 constexpr size_t kSmallestShared = kKiB;
+
+// Keeps the common blocks for their next use. Each is freed by another thread than made it, and at that size the
+// allocator would merge it with its neighbours and split it off again, under a lock.
+template <typename Block>
+struct Recycler {
+  using value_type = Block;
+
+  Recycler() = default;
+  template <typename Other>
+  explicit Recycler(const Recycler<Other>& /*other*/) {}
+  friend bool operator==(Recycler /*one*/, Recycler /*other*/) { return true; }
+
+  static Block* allocate(size_t /*one*/) {
+    if (const std::lock_guard lock(mutex); count > 0) return spares[--count];
+    return std::allocator<Block>().allocate(1);
+  }
+  static void deallocate(Block* block, size_t /*one*/) {
+    if (const std::lock_guard lock(mutex); count < spares.size()) return void(spares[count++] = block);
+    std::allocator<Block>().deallocate(block, 1);
+  }
+
+  static inline std::mutex mutex;
+  static inline std::array<Block*, 128> spares;
+  static inline size_t count = 0;
+};
+
+struct CommonBlock {
+  CommonBlock() {}  // NOLINT(*-member-init, *-equals-default): its bytes are not cleared
+  std::array<uint8_t, kSharedBlockSize> bytes;
+};
 
 // Returns its bytes, which are not cleared.
 std::span<uint8_t> AllocateBlock(size_t size, std::shared_ptr<const void>& block) {
@@ -31,7 +63,9 @@ uint8_t* SharedBytes::AddPiece(size_t size) {
     return own.data();
   }
   if (size > room_.size()) {
-    room_ = AllocateBlock(kSharedBlockSize, block_);
+    auto fresh = std::allocate_shared<CommonBlock>(Recycler<CommonBlock>());
+    room_ = fresh->bytes;
+    block_ = std::move(fresh);
     ClaimLines(0, kClaimedAhead);
   }
   piece = {block_, room_.first(size)};

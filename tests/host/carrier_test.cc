@@ -42,8 +42,7 @@ TEST_F(EndOfACarrier, ThatTheOtherEndHasClosedIsNoTimeout) {
 }
 
 TEST_F(EndOfACarrier, WhoseOtherEndIsPausedIsATimeout) {
-  iovec part{bytes.data(), bytes.size()};
-  while (carrier->Send({&part, 1}) > 0U) continue;
+  while (carrier->Send(bytes) > 0U) continue;
   ASSERT_TRUE(AwaitEnd());
   EXPECT_TRUE(carrier->has_timed_out());
 }

@@ -107,24 +107,19 @@ TEST_F(LoanTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChangesHands)
     ASSERT_TRUE(std::ranges::equal(frames[number].sends->all.at(0).payload, payload_of(number)));
 }
 
-// It demands to be destroyed on the thread that made it.
 class Deferred final : public DeferredBytes {
  public:
-  Deferred(ByteView bytes, int& living) : bytes_(bytes), living_(++living) {}
-  ~Deferred() override {
-    EXPECT_EQ(maker_, std::this_thread::get_id());
-    --living_;
-  }
+  Deferred(ByteView bytes, std::atomic<int>& living) : bytes_(bytes), living_(living) { ++living_; }
+  ~Deferred() override { --living_; }
   size_t size() const override { return bytes_.size(); }
   void WriteTo(uint8_t* to) const override { std::ranges::copy(bytes_, to); }
 
  private:
   ByteView bytes_;
-  int& living_;
-  std::thread::id maker_ = std::this_thread::get_id();
+  std::atomic<int>& living_;
 };
 
-TEST_F(LoanTest, DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner) {
+TEST_F(LoanTest, DeferredBytesKeepTheirPlaceAndNoneOutlivesItsFinishing) {
   const std::shared_ptr<Stream> stream = Overfull();
   Bytes sent(2 * kMiB), received, space(64 * kKiB);
   for (size_t i = 0; i < sent.size(); ++i) sent[i] = static_cast<uint8_t>(i % 251);
@@ -133,14 +128,17 @@ TEST_F(LoanTest, DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner) {
     Append(received, ByteView(space).first(std::max<ssize_t>(size, 0)));
     return size > 0;
   };
-  int living = 0;
+  std::atomic<int> living = 0;
   ByteView rest = sent;
   for (size_t round = 0; !rest.empty() || stream->backlog() > 0; ++round, receive()) {
     const ByteView next = rest.first(std::min(rest.size(), 1 + round * 97 % 9000));
     rest = rest.subspan(next.size());
     round % 3 == 0 || next.empty() ? stream->Send(next) : stream->Send(std::make_unique<Deferred>(next, living));
     if (round % 7 == 0) ChangeHands(stream);
-    round % 11 == 0 ? stream->FinishDeferred() : stream->ReleaseDeferred();
+    if (round % 11 == 0) {
+      stream->FinishDeferred();
+      EXPECT_EQ(living, 0);
+    }
     if (!IsLent(stream)) stream->Write(kMiB);
   }
   while (receive()) continue;

@@ -61,8 +61,7 @@ void Drain(Carrier& carrier, auto&& take) {
 }
 
 size_t Send(Carrier& carrier, void* bytes, size_t size) {
-  iovec part = {bytes, size};
-  return carrier.Send({&part, size > 0}).value_or(0);
+  return carrier.Send({static_cast<const uint8_t*>(bytes), size}).value_or(0);
 }
 
 void Follow(Carrier& carrier, Instant end) {

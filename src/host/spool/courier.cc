@@ -120,23 +120,25 @@ absl::Status Courier::Connect(const Pair& pair, const SocketAddress& address) {
 }
 
 absl::StatusOr<Bytes> Courier::Converse(ByteView message) {
-  TlsSession& session = *line_->session;
-  session.Encrypt(message);
-  for (ByteQueue& unsent = session.encrypted(); !unsent.empty();) {
+  TlsRecords& session = line_->session->records();
+  ByteBuffer encrypted;
+  session.Encrypt(message, encrypted);
+  for (ByteView unsent = encrypted; !unsent.empty();) {
     if (absl::Status status = Await(POLLOUT, kReplyTimeout); !status.ok()) return status;
-    const ssize_t sent = send(line_->socket.get(), unsent.front().data(), unsent.front().size(), MSG_NOSIGNAL);
+    const ssize_t sent = send(line_->socket.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
     if (sent < 0 && errno != EAGAIN) return SystemError("send");
-    if (sent > 0) unsent.Pop(static_cast<size_t>(sent));
+    if (sent > 0) unsent = unsent.subspan(static_cast<size_t>(sent));
   }
 
   Bytes received(64 * kKiB);
-  Bytes plain(received.size() + TlsSession::kMaxRecordSize);
   for (RecordStream reply(spool::exchange::kMaxSize); !reply.broken() && !session.ended();) {
     if (absl::Status status = Await(POLLIN, kReplyTimeout); !status.ok()) return status;
     const ssize_t count = recv(line_->socket.get(), received.data(), received.size(), 0);
     if (count < 0 && errno == EAGAIN) continue;
     if (count <= 0) break;
-    reply.Feed(session.Decrypt(ByteView(received).first(static_cast<size_t>(count)), plain));
+    ByteBuffer plain;
+    session.Decrypt(ByteView(received).first(static_cast<size_t>(count)), plain);
+    reply.Feed(plain);
     if (const std::optional<RawRecord> record = reply.Next()) return Reassemble(*record);
   }
   return absl::UnavailableError("it has hung up, as one that is not primary does");

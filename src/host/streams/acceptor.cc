@@ -74,7 +74,7 @@ void TellRefusal(Stream& application, const std::string& why) {
   Bytes frame;
   AppendRecord(frame, mailbox::frame::Refusal{mailbox::frame::Fault::kApplication, why});
   application.Send(ByteView(frame));
-  application.Write(TlsSession::kMaxRecordSize);
+  application.Write(frame.size());
 }
 
 Acceptor::~Acceptor() {

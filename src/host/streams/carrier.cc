@@ -21,9 +21,8 @@ size_t SocketCarrier::Unread() const {
   return ioctl(socket_.get(), FIONREAD, &unread) != 0 ? 0 : static_cast<size_t>(unread);
 }
 
-std::optional<size_t> SocketCarrier::Send(std::span<iovec> parts) {
-  const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  const ssize_t written = parts.empty() ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+std::optional<size_t> SocketCarrier::Send(ByteView bytes) {
+  const ssize_t written = bytes.empty() ? 0 : send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (written < 0 && HasFailed()) return std::nullopt;
   return static_cast<size_t>(std::max<ssize_t>(written, 0));
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/uio.h>
-
 #include <atomic>
 #include <optional>
 
@@ -25,8 +23,8 @@ class Carrier {
   // At most as much as `space` holds, though it may lie elsewhere.
   virtual Received Receive(std::span<uint8_t> space) = 0;
   virtual size_t Unread() const = 0;
-  // Returns how much it took, or nothing if it has failed. `parts` may be empty.
-  virtual std::optional<size_t> Send(std::span<iovec> parts) = 0;
+  // Returns how much it took, or nothing if it has failed. `bytes` may be empty.
+  virtual std::optional<size_t> Send(ByteView bytes) = 0;
   // Makes Receive report the end, after whatever the other end said last.
   virtual void ShutDown() = 0;
   // Readable when there is something to receive.
@@ -55,7 +53,7 @@ class SocketCarrier final : public Carrier {
 
   Received Receive(std::span<uint8_t> space) override;
   size_t Unread() const override;
-  std::optional<size_t> Send(std::span<iovec> parts) override;
+  std::optional<size_t> Send(ByteView bytes) override;
   void ShutDown() override;
   int descriptor() const override { return socket_.get(); }
   bool has_timed_out() const override { return has_timed_out_; }

@@ -19,6 +19,8 @@ constexpr size_t kMostWrittenInTurn = 2 * kMiB;
 
 constexpr Duration kPatienceOfLink = 0us;  // All output waits for its round trip.
 constexpr Duration kPatienceOfApplication = 150us;
+// TCP answers each read with an acknowledgement, and the loop takes requests only in rounds.
+constexpr Duration kBetweenReadsOfApplication = 1ms;
 constexpr Duration kReclaimAgainAfter = 100us;
 
 Urgency UrgencyOf(Party party) { return party == Party::kMate ? Urgency::kControl : Urgency::kLoad; }
@@ -136,7 +138,6 @@ bool Connections::IsWorthLending(Connection& connection) {
 
 // A lent connection stays listed, so that it is taken back once it is quiet.
 Instant Connections::Tend(ConnectionId id, Connection& connection) {
-  connection.stream->ReleaseDeferred();
   connection.listed = true;
   if (!IsWorthLending(connection)) {
     if (!Reclaim(connection)) return Now() + kReclaimAgainAfter;
@@ -144,8 +145,11 @@ Instant Connections::Tend(ConnectionId id, Connection& connection) {
     return Write(connection);
   }
   connection.watch.reset();
-  const Duration patience = connection.party == Party::kMate ? kPatienceOfLink : kPatienceOfApplication;
-  if (!connection.loan) connection.loan.emplace(pool_, patience, *connection.stream, *connection.bell);
+  const bool is_link = connection.party == Party::kMate;
+  if (!connection.loan) {
+    connection.loan.emplace(pool_, is_link ? kPatienceOfLink : kPatienceOfApplication, *connection.stream,
+                            *connection.bell, is_link ? 0s : kBetweenReadsOfApplication);
+  }
   if (std::exchange(connection.has_output, false)) connection.loan->job().Wake();
   return kNever;
 }
@@ -166,7 +170,6 @@ Instant Connections::TendReadAhead(Connection& connection) {
 Instant Connections::Write(Connection& connection) {
   Stream& stream = *connection.stream;
   const bool took_all = stream.Write(kMostWrittenInTurn);
-  stream.ReleaseDeferred();
   const bool has_more = stream.backlog() > 0;
   // It stays listed while it has a backlog, since the loop may not be heeding its watch.
   connection.listed = has_more || stream.carrier().needs_tending();

@@ -34,11 +34,7 @@ LinkCarrier::LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_
       channel_(socket_.datagram_size(), round_trip, sharing),
       probe_(socket_.datagram_size(), Now()) {}
 
-LinkCarrier::~LinkCarrier() {
-  Bytes words = channel_.LastWords();
-  iovec all = {words.data(), words.size()};
-  if (!words.empty()) lifeline_.Send({&all, 1});
-}
+LinkCarrier::~LinkCarrier() { lifeline_.Send(channel_.LastWords()); }
 
 void LinkCarrier::OnLifelineReadable() {
   if (cut_) return;
@@ -68,27 +64,18 @@ Carrier::Received LinkCarrier::Receive(std::span<uint8_t> space) {
   return {.bytes = bytes, .drained = drained, .ended = cut_ && reads && drained};
 }
 
-std::optional<size_t> LinkCarrier::Send(std::span<iovec> parts) {
+std::optional<size_t> LinkCarrier::Send(ByteView bytes) {
   size_t taken = 0;
   for (int batches = 0; batches < kBatchesPerSend; ++batches) {
-    taken += FillBatch(parts);
+    taken += channel_.Write(bytes.subspan(taken));
+    FillBatch();
     if (batch_.empty()) break;
     if (!socket_.Send(batch_)) return std::nullopt;  // A new connection will find the size that fits.
   }
   return taken;
 }
 
-// Returns how much of `parts` the channel has taken, and leaves them at the rest.
-size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
-  size_t taken = 0;
-  for (; !parts.empty(); parts = parts.subspan(1)) {
-    const auto* const bytes = static_cast<uint8_t*>(parts.front().iov_base);
-    const size_t size = parts.front().iov_len;
-    const size_t written = channel_.Write({bytes, size});
-    taken += written;
-    parts.front() = {static_cast<uint8_t*>(parts.front().iov_base) + written, size - written};
-    if (written < size) break;
-  }
+void LinkCarrier::FillBatch() {
   const Instant now = Now();
   const size_t batch_size = socket_.batch_size();
   for (batch_.clear(); batch_.size() < batch_size;) {
@@ -98,7 +85,6 @@ size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
     datagram->AppendTo(batch_, token_);
     if (datagram->size() < socket_.datagram_size() || transport::CapacityProbe::EndsBatch(*datagram)) break;
   }
-  return taken;
 }
 
 Instant LinkCarrier::deadline() const { return std::min(channel_.deadline(), probe_.deadline()); }

@@ -22,7 +22,7 @@ class LinkCarrier final : public Carrier {
 
   Received Receive(std::span<uint8_t> space) override;
   size_t Unread() const override { return in_order_.size() - given_ + socket_.Unread(); }
-  std::optional<size_t> Send(std::span<iovec> parts) override;
+  std::optional<size_t> Send(ByteView bytes) override;
   void ShutDown() override { lifeline_.ShutDown(); }
   int descriptor() const override { return socket_.descriptor(); }
 
@@ -36,7 +36,7 @@ class LinkCarrier final : public Carrier {
  private:
   LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_t token, Duration round_trip,
               transport::Sharing sharing);
-  size_t FillBatch(std::span<iovec>& parts);
+  void FillBatch();
 
   SocketCarrier lifeline_;
   DatagramSocket socket_;

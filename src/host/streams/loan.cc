@@ -10,25 +10,28 @@ constexpr Duration kLongestPause = 2ms;
 
 }  // namespace
 
-Loan::Loan(Pool& pool, Duration patience, Stream& stream, Watch& bell)
-    : stream_(stream), bell_(bell), job_(pool, patience, [this] { return Step(); }) {
+Loan::Loan(Pool& pool, Duration patience, Stream& stream, Watch& bell, Duration between_reads)
+    : stream_(stream), bell_(bell), between_reads_(between_reads), job_(pool, patience, [this] { return Step(); }) {
   stream_.NoteQuality();
   job_.Wake();
 }
 
 Instant Loan::Step() {
   thread_local const auto scratch = std::make_unique_for_overwrite<Stream::Scratch>();
-  const bool has_news = stream_.wants_input() && stream_.ReadAhead(*scratch, kMostInStep);
+  const bool reads = stream_.wants_input() && (stream_.has_left_input() || Now() >= read_due_);
+  const bool has_news = reads && stream_.ReadAhead(*scratch, kMostInStep);
   if (has_news) bell_.Ring();
   const size_t backlog = stream_.backlog();
   const bool took_all = stream_.Write(kMostInStep);
   stream_.NoteQuality();
 
   const Instant now = Now();
+  if (reads) read_due_ = now + between_reads_;
   if (has_news || stream_.backlog() < backlog) busy_at_ = now;
   if ((stream_.wants_input() && stream_.has_left_input()) || (took_all && stream_.backlog() > 0)) return now;
   const Duration pause = std::min((now - busy_at_) / kSilencePerPause, kLongestPause);
-  return std::min(stream_.carrier().deadline(), Pool::TickAfter(now + pause));
+  const Instant next = took_all ? std::max(now + pause, read_due_) : now + pause;
+  return std::min(stream_.carrier().deadline(), Pool::TickAfter(next));
 }
 
 }  // namespace hitless::host

@@ -10,8 +10,9 @@ namespace hitless::host {
 // loop one copy.
 class Loan {
  public:
-  // It rings `bell` when the stream has news for its owner. The references must outlive it.
-  Loan(Pool& pool, Duration patience, Stream& stream, Watch& bell);
+  // It rings `bell` when the stream has news for its owner. It reads only so often, unless it has left input. The
+  // references must outlive it.
+  Loan(Pool& pool, Duration patience, Stream& stream, Watch& bell, Duration between_reads = {});
 
   Pool::Job& job() { return job_; }
   const Pool::Job& job() const { return job_; }
@@ -21,6 +22,8 @@ class Loan {
 
   Stream& stream_;
   Watch& bell_;
+  const Duration between_reads_;
+  Instant read_due_ = kLongAgo;
   Instant busy_at_ = Now();
   Pool::Job job_;
 };

@@ -6,19 +6,7 @@ namespace hitless::host {
 namespace {
 
 // So little that it is still in the cache when the kernel copies it, and the other end can begin on it meanwhile.
-constexpr size_t kBlocksInSlice = 2;
-constexpr size_t kSliceSize = kBlocksInSlice * ByteQueue::kBlockSize;
-constexpr size_t kMostPartsInSlice = 64;
-
-size_t GatherSlice(const SharedBytes& bytes, std::span<iovec> parts) {
-  size_t count = 0;
-  for (size_t size = 0; size < kSliceSize && count < std::min(parts.size(), bytes.pieces().size()); ++count) {
-    const ByteView piece = bytes.pieces()[count].bytes;
-    parts[count] = {const_cast<uint8_t*>(piece.data()), piece.size()};
-    size += piece.size();
-  }
-  return count;
-}
+constexpr size_t kSliceSize = 128 * kKiB;
 
 void MoveAll(auto& from, auto& to) {
   std::ranges::move(from, std::back_inserter(to));
@@ -42,50 +30,42 @@ size_t Stream::ReadFrames(size_t most, std::vector<mailbox::ReadFrame>& frames) 
 // One large copy fetches another core's bytes several times faster than a parser's small reads would.
 ByteView Stream::Read(Scratch& scratch, size_t most) {
   const std::lock_guard lock(incoming_mutex_);
-  const size_t size = incoming_.PopInto(std::span(scratch.received_).first(std::min(most, Scratch::kMaxRead)));
-  incoming_size_ -= size;
-  return ByteView(scratch.received_).first(size);
+  const ByteView bytes = incoming_.PopInto(std::span(scratch.received_).first(std::min(most, Scratch::kMaxRead)));
+  incoming_size_ -= bytes.size();
+  return bytes;
 }
 
-Carrier::Received Stream::Decrypt(Scratch& scratch) {
-  Carrier::Received received = carrier_->Receive(scratch.received_);
-  if (!tls_ || received.bytes.empty()) return received;
-  received.bytes = tls_->Decrypt(received.bytes, scratch.plain_);
-  received.ended = received.ended || tls_->ended();
-  return received;
+Carrier::Received Stream::Decrypt(Scratch& scratch, size_t most) {
+  Carrier::Received received = carrier_->Receive(
+      std::span(scratch.received_).first(std::clamp(most, Scratch::kMaxRead, scratch.received_.size())));
+  if (!tls_) return received;
+  scratch.plain_.clear();
+  tls_->records().Decrypt(received.bytes, scratch.plain_);
+  return {.bytes = scratch.plain_, .drained = received.drained, .ended = received.ended || tls_->records().ended()};
 }
 
 void Stream::Send(std::unique_ptr<DeferredBytes> bytes) {
   const std::lock_guard lock(outgoing_mutex_);
-  uint8_t* const place = Extend(outgoing_, bytes->size());
   backlog_ += bytes->size();
-  to_make_.push_back({std::move(bytes), place});
-  ++deferred_;
+  outgoing_.push_back({written_.Take(), std::move(bytes)});
 }
 
-// When it returns, all that was sent before the call has been made, by this thread or by the other.
-void Stream::MakeDeferred() {
-  const std::lock_guard making(making_mutex_);
-  std::unique_lock lock(outgoing_mutex_);
-  making_.swap(to_make_);
-  lock.unlock();
-  for (const Deferred& each : making_) each.bytes->WriteTo(each.place);
-  lock.lock();
-  MoveAll(making_, made_);
-}
-
-void Stream::ReleaseDeferred() {
-  if (deferred_ == 0) return;
-  std::vector<Deferred> released;  // after the lock
+void Stream::TakeOutgoing() {
   const std::lock_guard lock(outgoing_mutex_);
-  released.swap(made_);
-  deferred_ -= released.size();
+  MoveAll(outgoing_, taken_);
+  if (!written_.empty()) taken_.push_back({written_.Take()});
 }
 
 void Stream::FinishDeferred() {
-  if (deferred_ > 0) MakeDeferred();
-  ReleaseDeferred();
-  HITLESS_ASSERT(deferred_ == 0);
+  const std::lock_guard lock(taken_mutex_);
+  TakeOutgoing();
+  SharedBytes all;
+  for (const auto& [bytes, deferred] : taken_) {
+    Append(all, bytes);
+    if (deferred) deferred->WriteTo(Extend(all, deferred->size()));
+  }
+  taken_.clear();
+  taken_.push_back({std::move(all)});
 }
 
 transport::Quality Stream::quality() const {
@@ -106,33 +86,42 @@ bool Stream::Write(size_t most) {
   return false;
 }
 
-// Each record is full, however the bytes are cut.
-void Stream::EncryptSlice() {
-  std::array<uint8_t, TlsSession::kMaxPlainInRecord> record;
-  while (!taken_.empty() && tls_->encrypted().size() < kSliceSize) tls_->Encrypt(taken_.PopInto(record));
+void Stream::GatherSlice(ByteBuffer& slice) {
+  const std::lock_guard lock(taken_mutex_);
+  TakeOutgoing();
+  for (; !taken_.empty(); taken_.pop_front()) {
+    auto& [bytes, deferred] = taken_.front();
+    const size_t size = std::min(bytes.size(), kSliceSize - std::min(kSliceSize, slice.size()));
+    bytes.PopInto({Extend(slice, size), size});
+    if (!bytes.empty() || slice.size() >= kSliceSize) return;
+    if (deferred) deferred->WriteTo(Extend(slice, deferred->size()));
+  }
 }
 
+// A failure is left for Read to find, after whatever the other end said last.
+size_t Stream::Offer(ByteView bytes) {
+  const std::optional<size_t> written = carrier_->Send(bytes);
+  if (!written) carrier_->ShutDown();
+  backlog_ -= written.value_or(0);
+  return written.value_or(0);
+}
+
+// The bytes are made and encrypted in this thread's own space, which stays in its cache.
 bool Stream::WriteSlice() {
-  if (taken_.empty() && backlog_ > encrypted_) {
-    std::unique_lock lock(outgoing_mutex_);
-    taken_ = outgoing_.Take();
-    lock.unlock();
-    MakeDeferred();
+  while (!refused_.empty()) {
+    const size_t offered = refused_.front().size(), written = Offer(refused_.front());
+    refused_.Pop(written);
+    if (written < offered) return false;
   }
-  const size_t waiting_before = taken_.size() + encrypted_;
-  if (tls_) EncryptSlice();
-  std::array<iovec, kMostPartsInSlice> parts;
-  const std::span gathered =
-      std::span(parts).first(tls_ ? tls_->encrypted().Gather(parts) : GatherSlice(taken_, parts));
-  size_t offered = 0;
-  for (const iovec& part : gathered) offered += part.iov_len;
-  const std::optional<size_t> written = carrier_->Send(gathered);
-  if (written > 0) tls_ ? tls_->encrypted().Pop(*written) : taken_.Pop(*written);
-  // A failure is left for Read to find, after whatever the other end said last.
-  if (!written || (tls_ && tls_->ended())) carrier_->ShutDown();
-  encrypted_ = tls_ ? tls_->encrypted().size() : 0;
-  backlog_ += taken_.size() + encrypted_ - waiting_before;
-  return written == offered;
+  thread_local ByteBuffer plain, encrypted;
+  plain.clear();
+  encrypted.clear();
+  if (backlog_ > 0) GatherSlice(plain);
+  if (tls_) tls_->records().Encrypt(plain, encrypted);
+  const ByteView slice = tls_ ? encrypted : plain;
+  backlog_ += slice.size() - plain.size();
+  Append(refused_, slice.subspan(Offer(slice)));
+  return refused_.empty();
 }
 
 bool Stream::ReadAhead(Scratch& scratch, size_t most) {
@@ -140,8 +129,8 @@ bool Stream::ReadAhead(Scratch& scratch, size_t most) {
   size_t total = 0;
   bool has_news = false;
   do {
-    received = Decrypt(scratch);
-    total += Scratch::kMaxRead;
+    received = Decrypt(scratch, most - total);
+    total += std::max(received.bytes.size(), Scratch::kMaxRead);
     has_news = has_news || !received.bytes.empty() || received.ended;
     if (!received.bytes.empty()) PutIncoming(received.bytes);
   } while (!received.drained && !received.ended && total < most);
@@ -153,7 +142,7 @@ bool Stream::ReadAhead(Scratch& scratch, size_t most) {
 void Stream::PutIncoming(ByteView bytes) {
   if (frame_reader_) frame_reader_->Read(bytes, just_decoded_);
   const std::lock_guard lock(incoming_mutex_);
-  frame_reader_ ? MoveAll(just_decoded_, incoming_frames_) : incoming_.Push(bytes);
+  frame_reader_ ? MoveAll(just_decoded_, incoming_frames_) : Append(incoming_, bytes);
   incoming_size_ += bytes.size();
 }
 

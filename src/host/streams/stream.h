@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "base/deferred_bytes.h"
@@ -32,8 +33,8 @@ class Stream {
 
    private:
     friend class Stream;
-    std::array<uint8_t, kMaxRead> received_;
-    std::array<uint8_t, kMaxRead + TlsSession::kMaxRecordSize> plain_;
+    std::array<uint8_t, 4 * kMaxRead> received_;
+    ByteBuffer plain_;
   };
 
   // For the owner.
@@ -52,8 +53,7 @@ class Stream {
   void Send(ByteView bytes) { Queue(bytes); }
   void Send(const SharedBytes& bytes) { Queue(bytes); }
   void Send(std::unique_ptr<DeferredBytes> bytes);
-  // Destroys those that have been made, or else makes and destroys them all.
-  void ReleaseDeferred();
+  // When it returns, all those have been made and destroyed, by this thread or by the other.
   void FinishDeferred();
   size_t backlog() const { return backlog_; }
   transport::Quality quality() const;  // as of the last NoteQuality
@@ -70,42 +70,42 @@ class Stream {
   Carrier& carrier() const { return *carrier_; }
 
  private:
-  struct Deferred {
-    std::unique_ptr<DeferredBytes> bytes;
-    uint8_t* place;  // that is kept for them in `outgoing_`
+  struct Output {
+    SharedBytes bytes;
+    std::unique_ptr<DeferredBytes> then;
   };
 
   static constexpr size_t kMostReadAhead = 512 * kKiB;
 
   void PutIncoming(ByteView bytes);
-  Carrier::Received Decrypt(Scratch& scratch);
+  Carrier::Received Decrypt(Scratch& scratch, size_t most);
   void Queue(const auto& bytes) {
     const std::lock_guard lock(outgoing_mutex_);
-    Append(outgoing_, bytes);
+    Append(written_, bytes);
     backlog_ += bytes.size();
   }
-  void MakeDeferred();
-  void EncryptSlice();
+  void TakeOutgoing();
+  void GatherSlice(ByteBuffer& slice);
+  size_t Offer(ByteView bytes);
   bool WriteSlice();
 
   // With the carrier.
   std::unique_ptr<Carrier> carrier_;
   std::unique_ptr<TlsSession> tls_;
-  SharedBytes taken_;     // from `outgoing_`
-  size_t encrypted_ = 0;  // bytes that wait in the session, as the last write left it
+  SharedBytes refused_;  // by the carrier, and already encrypted
   std::optional<mailbox::FrameReader> frame_reader_;
   std::vector<mailbox::ReadFrame> just_decoded_;
 
   // Shared. Each queue has a lock of its own, which is held for one copy.
   alignas(kCacheLine) Mutex outgoing_mutex_;
-  SharedBytes outgoing_;
-  std::vector<Deferred> to_make_;
-  std::vector<Deferred> made_;
+  SharedBytes written_;  // by the owner, behind all of `outgoing_`
+  std::deque<Output> outgoing_;
   std::atomic<size_t> backlog_ = 0;
-  alignas(kCacheLine) Mutex making_mutex_;  // It is taken before the other.
-  std::vector<Deferred> making_;
+  alignas(kCacheLine) Mutex
+      taken_mutex_;           // It is taken before the other. The owner needs it only to finish deferred bytes.
+  std::deque<Output> taken_;  // from those two
   alignas(kCacheLine) mutable Mutex incoming_mutex_;
-  ByteQueue incoming_;
+  SharedBytes incoming_;
   std::vector<mailbox::ReadFrame> incoming_frames_;
   std::atomic<size_t> incoming_size_ = 0;  // of either, in bytes as they came
   std::atomic<size_t> left_in_carrier_ = 0;
@@ -113,8 +113,7 @@ class Stream {
   transport::Quality quality_;
 
   // The owner's.
-  alignas(kCacheLine) size_t deferred_ = 0;  // and not destroyed yet
-  std::deque<mailbox::ReadFrame> fetched_frames_;
+  alignas(kCacheLine) std::deque<mailbox::ReadFrame> fetched_frames_;
   uint64_t handed_out_ = 0;  // the bytes of frames, ever
 };
 

@@ -65,35 +65,30 @@ TlsSession::Progress TlsSession::Handshake() {
     const X509* certificate = SSL_get0_peer_certificate(ssl_);
     identity_ = certificate ? CommonName(certificate) : "";
   }
-  LeaveSocket();
+  BeginRecords();
   return Progress::kDone;
 }
 
+void TlsSession::OnSecret(const SSL* ssl, const char* line) {
+  auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+  const bool is_clients = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_clients && !std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  TlsRecords::Secret& secret = (is_clients ? session.clients_secret_ : session.servers_secret_).emplace();
+  size_t size = 0;
+  HITLESS_ASSERT(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, std::strrchr(line, ' ') + 1, '\0') == 1 &&
+                 size == secret.size());
+}
+
 // OpenSSL does not read ahead, so whatever follows the handshake is still in the socket.
-void TlsSession::LeaveSocket() {
-  static BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session buffers");
-    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->encrypted_.Push(AsBytes({data, static_cast<size_t>(size)}));
-      return size;
-    });
-    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
-      ByteView& received = static_cast<TlsSession*>(BIO_get_data(bio))->received_;
-      BIO_set_retry_read(bio);
-      if (received.empty()) return -1;
-      const size_t taken = std::min(received.size(), static_cast<size_t>(size));
-      std::memcpy(data, received.data(), taken);
-      received = received.subspan(taken);
-      return static_cast<int>(taken);
-    });
-    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    return method;
-  }();
-  BIO* bio = BIO_new(kMethod);
-  HITLESS_ASSERT(bio);
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(ssl_, bio, bio);
+void TlsSession::BeginRecords() {
+  HITLESS_ASSERT(clients_secret_ && servers_secret_);
+  TlsRecords::Limits limits;
+  const uint8_t asked = SSL_SESSION_get_max_fragment_length(SSL_get0_session(ssl_));
+  if (asked >= TLSEXT_max_fragment_length_512 && asked <= TLSEXT_max_fragment_length_4096)
+    limits.plain_in_record = size_t{256} << asked;
+  const bool is_server = SSL_is_server(ssl_) == 1;
+  records_.emplace(is_server ? *servers_secret_ : *clients_secret_, is_server ? *clients_secret_ : *servers_secret_,
+                   limits);
 }
 
 uint64_t TlsSession::Export(std::string_view label) const {
@@ -101,29 +96,6 @@ uint64_t TlsSession::Export(std::string_view label) const {
   HITLESS_ASSERT(SSL_export_keying_material(ssl_, reinterpret_cast<uint8_t*>(&number), sizeof number, label.data(),
                                             label.size(), nullptr, 0, 0) == 1);
   return number;
-}
-
-void TlsSession::Encrypt(ByteView plain) {
-  size_t written = 0;
-  if (ended_ || SSL_write_ex(ssl_, plain.data(), plain.size(), &written)) return;
-  ERR_clear_error();
-  ended_ = true;
-}
-
-ByteView TlsSession::Decrypt(ByteView received, std::span<uint8_t> space) {
-  HITLESS_ASSERT(space.size() >= received.size() + kMaxRecordSize);
-  received_ = received;
-  size_t filled = 0;
-  while (!ended_ && !received_.empty()) {
-    size_t size = 0;
-    if (SSL_read_ex(ssl_, space.data() + filled, space.size() - filled, &size)) {
-      filled += size;
-    } else if (SSL_get_error(ssl_, 0) != SSL_ERROR_WANT_READ) {
-      ERR_clear_error();
-      ended_ = true;
-    }
-  }
-  return space.first(filled);
 }
 
 }  // namespace hitless::host

@@ -5,18 +5,19 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "host/key.h"
-#include "host/streams/byte_queue.h"
+#include "host/streams/tls_records.h"
 
 namespace hitless::host {
 
 using Fingerprint = std::array<uint8_t, 32>;  // of a certificate
 Fingerprint FingerprintOf(const X509* certificate);
 
-// One TLS 1.3 connection. The handshake uses the socket; after it the session only turns bytes into other bytes, so
-// that its owner decides when to make a system call.
+// One TLS 1.3 connection. The handshake uses the socket; after it the records only turn bytes into other bytes,
+// so that their owner decides when to make a system call.
 class TlsSession {
  public:
   enum class Progress { kWaiting, kDone, kFailed };
@@ -36,28 +37,21 @@ class TlsSession {
   // A number that the two ends of this session share, and nobody else (RFC 8446, 7.5).
   uint64_t Export(std::string_view label) const;
 
-  void Encrypt(ByteView plain);
-  // Takes all of `received`, and returns the part of `space` that it filled. That may exceed `received` by
-  // kMaxRecordSize. If the stream is corrupt or has ended, so has the session.
-  ByteView Decrypt(ByteView received, std::span<uint8_t> space);
-  bool ended() const { return ended_; }
-  ByteQueue& encrypted() { return encrypted_; }
-
-  static constexpr size_t kMaxPlainInRecord = 16 * kKiB;  // RFC 8446, 5.1
-  static constexpr size_t kMaxRecordSize = 17 * kKiB;     // RFC 8446, 5.2
+  TlsRecords& records() { return *records_; }  // once the handshake is done
 
  private:
   friend class TlsContext;
 
-  void LeaveSocket();
+  // OpenSSL gives the secrets only as lines of a key log.
+  static void OnSecret(const SSL* ssl, const char* line);
+  void BeginRecords();
 
   SSL* ssl_;
   std::string identity_;
   Key key_;
   std::string failure_;
-  ByteView received_;
-  ByteQueue encrypted_;
-  bool ended_ = false;
+  std::optional<TlsRecords::Secret> clients_secret_, servers_secret_;
+  std::optional<TlsRecords> records_;
 };
 
 // What OpenSSL last complained of on this thread.

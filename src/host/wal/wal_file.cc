@@ -22,6 +22,7 @@ constexpr size_t kStampSize = 20;
 constexpr size_t kBytesPerSector = kSectorSize - kStampSize;
 constexpr size_t kBlockSize = kDiskBlockSize;
 constexpr size_t kBytesPerBlock = kBlockSize / kSectorSize * kBytesPerSector;
+constexpr size_t kMostBlocksInWrite = 256;
 constexpr size_t kParityOffset = WalFile::kSize - ParityBlocks::kSize;
 
 std::string WalFileName(uint32_t salt) { return fmt::format("{:08x}.wal", salt); }
@@ -317,30 +318,39 @@ WalFile::WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal pla
       parity_(kBytesPerBlock) {
   static_assert(sizeof(Block) == kBlockSize);
   fcntl(file_.get(), F_SETFL, O_DIRECT);
-  AddBlock();
+  blocks_.reserve(kMostBlocksInWrite);
+  blocks_.emplace_back();
 }
 
 size_t WalFile::room() const { return kParityOffset / kBlockSize * kBytesPerBlock - size_; }
 
-void WalFile::AddBlock() {
-  Block& block = blocks_.emplace_back();
-  for (size_t at = 0; at < kBlockSize; at += kSectorSize) std::memcpy(&block.bytes[at], stamp_.data(), kStampSize);
+// What has not been filled is zeros, under each sector's stamp.
+void WalFile::PadLastBlock() {
+  uint8_t* const block = blocks_.back().bytes.data();
+  const size_t filled = size_ - (first_block_ + blocks_.size() - 1) * kBytesPerBlock;
+  for (size_t at = filled / kBytesPerSector * kSectorSize, used = filled % kBytesPerSector; at < kBlockSize;
+       at += kSectorSize, used = 0) {
+    std::memcpy(block + at, stamp_.data(), kStampSize);
+    std::memset(block + at + kStampSize + used, 0, kBytesPerSector - used);
+  }
 }
 
 absl::Status WalFile::Append(ByteView bytes) {
   HITLESS_ASSERT(bytes.size() <= room());
-  constexpr size_t kMostBlocks = 256;
   parity_.Add(bytes);
   while (!bytes.empty()) {
     if (size_ == (first_block_ + blocks_.size()) * kBytesPerBlock) {
-      if (absl::Status written = blocks_.size() < kMostBlocks ? absl::OkStatus() : WriteBlocks(); !written.ok()) {
+      if (absl::Status written = blocks_.size() < kMostBlocksInWrite ? absl::OkStatus() : WriteBlocks();
+          !written.ok()) {
         return written;
       }
-      AddBlock();
+      blocks_.emplace_back();
     }
     const size_t sector = size_ % kBytesPerBlock / kBytesPerSector, used = size_ % kBytesPerSector;
     const ByteView piece = bytes.first(std::min(bytes.size(), kBytesPerSector - used));
-    std::copy_n(piece.data(), piece.size(), &blocks_.back().bytes[sector * kSectorSize + kStampSize + used]);
+    uint8_t* const start = &blocks_.back().bytes[sector * kSectorSize];
+    std::memcpy(start, stamp_.data(), kStampSize);
+    std::copy_n(piece.data(), piece.size(), start + kStampSize + used);
     size_ += piece.size();
     bytes = bytes.subspan(piece.size());
   }
@@ -380,6 +390,7 @@ absl::Status WalFile::BeginToWriteParity() {
 }
 
 absl::Status WalFile::WriteBlocks() {
+  if (!blocks_.empty()) PadLastBlock();
   const ByteView bytes(reinterpret_cast<const uint8_t*>(blocks_.data()), blocks_.size() * kBlockSize);
   if (absl::Status written = WriteAt(first_block_ * kBlockSize, bytes); !written.ok()) return written;
   const size_t full = size_ / kBytesPerBlock - first_block_;

@@ -81,11 +81,12 @@ class WalFile {
  private:
   // Only whole ones are written, or the kernel would first have to read what they replace.
   struct alignas(4 * kKiB) Block {
+    Block() {}  // NOLINT(*-member-init, *-equals-default): most are filled at once
     std::array<uint8_t, 4 * kKiB> bytes;
   };
 
   WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, Ground ground);
-  void AddBlock();
+  void PadLastBlock();
   absl::Status WriteAt(size_t offset, ByteView bytes);
   absl::Status WriteBlocks();
   Bytes Encode(const Parity& parity) const;

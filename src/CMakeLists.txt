@@ -15,8 +15,8 @@ hitless_layer(spool hitless_mailbox)
 hitless_layer(health hitless_pair hitless_mailbox)
 hitless_layer(node hitless_replication hitless_health hitless_transport hitless_spool)
 
-hitless_layer(host hitless_node absl::statusor absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::gcrypt
-              PkgConfig::httplib PkgConfig::toml spdlog::spdlog Threads::Threads)
+hitless_layer(host hitless_node absl::statusor absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
+              PkgConfig::toml spdlog::spdlog Threads::Threads)
 target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgConfig::netlink PkgConfig::sqlite
                       prometheus-cpp::core)
 set_source_files_properties(host/version.cc PROPERTIES COMPILE_DEFINITIONS HITLESS_VERSION="${PROJECT_VERSION}")

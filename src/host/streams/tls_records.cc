@@ -31,14 +31,10 @@ size_t RecordSizeIn(ByteView bytes) {
 
 }  // namespace
 
-TlsRecords::Cipher::Cipher(const Secret& secret) : secret_(secret) {
-  static const bool kIsInitialised = gcry_check_version(nullptr) != nullptr;
-  HITLESS_ASSERT(kIsInitialised && gcry_cipher_open(&handle_, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_GCM, 0) == 0);
-  DeriveKey();
-}
+TlsRecords::Cipher::Cipher(const Secret& secret) : context_(EVP_CIPHER_CTX_new()), secret_(secret) { DeriveKey(); }
 
 TlsRecords::Cipher::~Cipher() {
-  gcry_cipher_close(handle_);
+  EVP_CIPHER_CTX_free(context_);
   OPENSSL_cleanse(secret_.data(), secret_.size());
 }
 
@@ -51,36 +47,49 @@ void TlsRecords::Cipher::Renew() {
 // 7.3
 void TlsRecords::Cipher::DeriveKey() {
   constexpr size_t kKeySize = 16;
-  HITLESS_ASSERT(gcry_cipher_setkey(handle_, ExpandLabel(secret_, "key", kKeySize).data(), kKeySize) == 0);
+  HITLESS_ASSERT(EVP_EncryptInit(context_, EVP_aes_128_gcm(), ExpandLabel(secret_, "key", kKeySize).data(), nullptr) ==
+                 1);
   std::copy_n(ExpandLabel(secret_, "iv", sizeof iv_).begin(), iv_.size(), iv_.begin());
   sequence_ = 0;
 }
 
 // 5.3
-void TlsRecords::Cipher::Begin(ByteView header) {
+void TlsRecords::Cipher::Begin(ByteView header, bool seals) {
   auto nonce = iv_;
   for (size_t at = nonce.size(), rest = sequence_++; rest != 0; rest >>= 8) nonce[--at] ^= static_cast<uint8_t>(rest);
-  HITLESS_ASSERT(gcry_cipher_setiv(handle_, nonce.data(), nonce.size()) == 0 &&
-                 gcry_cipher_authenticate(handle_, header.data(), header.size()) == 0);
+  HITLESS_ASSERT(EVP_CipherInit_ex(context_, nullptr, nullptr, nullptr, nonce.data(), seals ? 1 : 0) == 1);
+  Update(header, nullptr);
+}
+
+// With nowhere to go, the bytes are only authenticated.
+void TlsRecords::Cipher::Update(ByteView from, uint8_t* to) {
+  int size = 0;
+  HITLESS_ASSERT(EVP_CipherUpdate(context_, to, &size, from.data(), static_cast<int>(from.size())) == 1);
 }
 
 void TlsRecords::Cipher::Seal(uint8_t type, ByteView content, ByteBuffer& records) {
   const size_t size = content.size() + 1 + kRecordTagSize;
   const std::array<uint8_t, kRecordHeaderSize> header = {kDataRecord, 3, 3, static_cast<uint8_t>(size >> 8),
                                                          static_cast<uint8_t>(size)};
-  Begin(header);
+  Begin(header, /*seals=*/true);
   Append(records, header);
   uint8_t* const body = Extend(records, size);
-  HITLESS_ASSERT(gcry_cipher_encrypt(handle_, body, content.size(), content.data(), content.size()) == 0 &&
-                 gcry_cipher_encrypt(handle_, body + content.size(), 1, &type, 1) == 0 &&
-                 gcry_cipher_gettag(handle_, body + content.size() + 1, kRecordTagSize) == 0);
+  uint8_t* const tag = body + content.size() + 1;
+  Update(content, body);
+  Update({&type, 1}, tag - 1);
+  int none = 0;
+  HITLESS_ASSERT(EVP_CipherFinal_ex(context_, tag, &none) == 1 &&
+                 EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, kRecordTagSize, tag) == 1);
 }
 
 bool TlsRecords::Cipher::Open(ByteView record, uint8_t* inner) {
-  const ByteView body = record.subspan(kRecordHeaderSize, record.size() - kRecordHeaderSize - kRecordTagSize);
-  Begin(record.first(kRecordHeaderSize));
-  return gcry_cipher_decrypt(handle_, inner, body.size(), body.data(), body.size()) == 0 &&
-         gcry_cipher_checktag(handle_, record.last(kRecordTagSize).data(), kRecordTagSize) == 0;
+  std::array<uint8_t, kRecordTagSize> tag{};
+  std::ranges::copy(record.last(kRecordTagSize), tag.begin());
+  Begin(record.first(kRecordHeaderSize), /*seals=*/false);
+  Update(record.first(record.size() - kRecordTagSize).subspan(kRecordHeaderSize), inner);
+  int none = 0;
+  return EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, kRecordTagSize, tag.data()) == 1 &&
+         EVP_CipherFinal_ex(context_, inner, &none) == 1;
 }
 
 void TlsRecords::Encrypt(ByteView plain, ByteBuffer& records) {

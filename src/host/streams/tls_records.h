@@ -1,6 +1,6 @@
 #pragma once
 
-#include <gcrypt.h>
+#include <openssl/types.h>
 
 #include <array>
 
@@ -10,7 +10,7 @@ namespace hitless::host {
 
 // The records of a TLS 1.3 connection after its handshake (RFC 8446, 5), with TLS_AES_128_GCM_SHA256.
 //
-// OpenSSL 3.0 takes three times as long over them, and never renews a key. See journal/tls-records.md.
+// libssl would copy each byte three times, and never renews a key. See journal/tls-records.md.
 class TlsRecords {
  public:
   using Secret = std::array<uint8_t, 32>;
@@ -48,9 +48,10 @@ class TlsRecords {
 
    private:
     void DeriveKey();
-    void Begin(ByteView header);
+    void Begin(ByteView header, bool seals);
+    void Update(ByteView from, uint8_t* to);
 
-    gcry_cipher_hd_t handle_ = nullptr;
+    EVP_CIPHER_CTX* context_;
     Secret secret_;
     std::array<uint8_t, 12> iv_{};
     uint64_t sequence_ = 0;

@@ -127,3 +127,4 @@ In one run of 18, the Diameter server of `tests/proxy/backend.py` crashed with a
   and one round of them had no effect for 300 ms. The cause is not traced further. Seeds 131 to 280 pass.
 - The tests of the old rings went with them: a VLAN's frames, an interface that was down, and the fence for whole frames. The drill `packet-rings` is gone too, since every drill now has rings.
 - `test_set_aside_messages_and_retained_reads_are_all_exported` now accepts the status 1 from `mailbox export`, if that names the spools of the ended lineage. It demands the same messages. Nobody else has checked this.
+- `DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner` is now `...AndNoneOutlivesItsFinishing`. Any thread may destroy them now, so it demands instead that none is left after each `FinishDeferred`.

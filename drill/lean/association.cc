@@ -301,6 +301,15 @@ void Association::Settle(Outstanding& chunk, Outstanding::Fate fate) {
   }
 }
 
+// Only a full window grows. A real stack fills it again after each SACK, and this one only at the end of its round.
+bool Association::WouldFillWindow(size_t flight) const {
+  for (const peer::Entry& message : waiting_) {
+    if (flight >= congestion_window_ || flight + message.size > peer_window_) break;
+    flight += message.size;
+  }
+  return flight >= congestion_window_;
+}
+
 // RFC 9260, 6.2.1 and 7.2.
 void Association::OnSack(Bytes chunk) {
   if (chunk.size() < 16 || chunk.size() < 16 + 4U * Get16(chunk, 12)) return;
@@ -319,7 +328,7 @@ void Association::OnSack(Bytes chunk) {
     }
     first_outstanding_ += newly;
     const size_t acknowledged = flight_before - flight_;
-    if (flight_before >= congestion_window_) {
+    if (WouldFillWindow(flight_before)) {
       congestion_window_ += congestion_window_ <= threshold_ ? std::min(acknowledged, kLargestPacket)
                                                              : kLargestPacket * acknowledged / congestion_window_;
     }

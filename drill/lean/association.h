@@ -72,6 +72,7 @@ class Association {
   void Deliver(Arrival arrival);
   void SendSack();
 
+  bool WouldFillWindow(size_t flight) const;
   void OnSack(Bytes chunk);
   void OnGaps(Bytes gaps);
   void Settle(Outstanding& chunk, Outstanding::Fate fate);

@@ -210,12 +210,16 @@ Instant Primary::EndTurn() {
 }
 
 void Primary::PassBarrier() {
+  constexpr Duration kMateForwardsWithin = 1s;
   const Instant confirmed_at = context_.membership.confirmed_at();
+  // A standby whose link stands still for so long is dropped.
+  if (rules().gating_mate()) barrier_.OnMateHasSent(confirmed_at - kMateForwardsWithin);
   if (barrier_.oldest() >= confirmed_at) return;
   // While a denial waited, the peer may have completed its handshake.
   barrier_.DropIf(
       [&](const sctp::Datagram& denial) { return sctp::ReachesAssociation(log_.replica().associations, denial); });
-  barrier_.Pass(confirmed_at, gate_);
+  barrier_.Pass(confirmed_at, gate_,
+                [&](const sctp::Route& route) { return egress_.MateServes() && !egress_.IsOwn(route.local); });
 }
 
 void Primary::DropDismissedMate() {

@@ -75,8 +75,7 @@ class Primary final : public Work, private sctp::PacketSink {
 
  private:
   void Send(const sctp::Datagram& datagram) override {
-    barrier_.OnSent(datagram);
-    gate_.Hold(replication::ToPeer{datagram});
+    if (barrier_.Admits(datagram, context_.watch.now())) gate_.Hold(replication::ToPeer{datagram});
   }
   GateMark MarkTurn() override { return gate_.Mark(); }
   void SendWith(GateMark turn, const sctp::Datagram& datagram) override {

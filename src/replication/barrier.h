@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "base/time.h"
@@ -16,12 +18,15 @@ class Barrier {
   void Hold(const sctp::Datagram& datagram, Instant now);
   // A round trip begun at `confirmed_at` has found this node to be primary. The packets go on to the gate, since
   // the association's end may itself be a fact that is not yet committed.
-  void Pass(Instant confirmed_at, OutputGate& gate);
+  void Pass(Instant confirmed_at, OutputGate& gate, absl::FunctionRef<bool(const sctp::Route&)> leaves_by_mate);
+  // The mate has sent all that had passed by then.
+  void OnMateHasSent(Instant passed_at);
 
-  // For every other packet that is made. An INIT ACK withdraws the refusals of earlier copies of its INIT, which bear
-  // the same tag, and would leave after it.
-  void OnSent(const sctp::Datagram& datagram) {
-    if (!waiting_.empty()) WithdrawRefusals(datagram.packet);
+  // For every other packet that is made. All copies of an INIT bear one tag, so they must get one answer: a refusal
+  // that left after an INIT ACK would end the association. An INIT ACK withdraws those that wait here. One that a
+  // paused mate may still hold cannot be withdrawn, so it is repeated in place of the INIT ACK.
+  bool Admits(const sctp::Datagram& datagram, Instant now) {
+    return (waiting_.empty() && with_mate_.empty()) || Reconcile(datagram, now);
   }
   // Forgets the packets for which `is_overtaken` holds.
   void DropIf(auto&& is_overtaken) {
@@ -40,9 +45,10 @@ class Barrier {
     Bytes packet;
   };
 
-  void WithdrawRefusals(ByteView sent);
+  bool Reconcile(const sctp::Datagram& datagram, Instant now);
 
   std::deque<Waiting> waiting_;
+  std::deque<Waiting> with_mate_;  // each with the time at which it passed
 };
 
 }  // namespace hitless::replication

@@ -230,6 +230,31 @@ TEST_F(Stalls, RefusalOfAnInitDoesNotFollowTheAnswerToItsRepeat) {
   EXPECT_EQ(count(ChunkType::kAbort, 5002), 1);
 }
 
+TEST_F(Stalls, InitStaysRefusedWhileAPausedStandbyMayHoldItsRefusal) {
+  pair.configure_sctp = [](sctp::Config& config) { config.max_associations = 1; };
+  pair.Form();
+  const uint32_t first = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  const auto is_accepted = [&](Side side, uint32_t tag) {
+    sent.clear();
+    pair.peer_port = 5001;
+    pair.FromPeer(side, 0, {ChunkType::kInit, 0, sim::Writer{}.U32(tag).U32(65536).U16(2).U16(2).U32(1).bytes});
+    pair.RunFor(100ms);
+    EXPECT_EQ(Count(ChunkType::kInitAck) + Count(ChunkType::kAbort), 1u);
+    return Count(ChunkType::kInitAck) == 1;
+  };
+  EXPECT_FALSE(is_accepted(Side::kB, 7));
+  pair.paused = Side::kB;  // For all that the primary knows, it has yet to send that.
+  pair.peer_port = 5000;
+  pair.FromPeer(Side::kA, first, {ChunkType::kAbort, 0, {}});
+  pair.RunFor(3s);
+  EXPECT_FALSE(is_accepted(Side::kA, 7));
+  EXPECT_TRUE(is_accepted(Side::kA, 8));
+  pair.paused.reset();
+  pair.RunFor(5s);
+  EXPECT_TRUE(is_accepted(Side::kA, 7));
+}
+
 // journal/bug-handshake-and-close.md
 class FirstDial : public Stalls {
  protected:

@@ -26,7 +26,7 @@ class Topology:
         self.peers = [self._peer(index) for index in range(peer_count)]
         self.backends = [
             self._on_peers_network(f"backend{index}", setting.network.peer(peer_count + index, 1))
-            for index in range(setting.workload.application.backends if setting.subject != "baseline" else 0)
+            for index in range(setting.workload.application.backends)
         ]
         self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
         self.routers = [

@@ -1,8 +1,12 @@
-"""An unreplicated usrsctp endpoint in the pair's place, with both machines' addresses and prompt SACKs."""
+"""An unreplicated usrsctp endpoint in the pair's place, with both machines' addresses and prompt SACKs.
+
+If the workload has backends, it is a plain relay to those.
+"""
 
 from ..faults.blow import Blow
-from ..players import peers
+from ..players import backends, peers
 from ..site import addresses, linux, routing, switch
+from ..site.program import Program
 from ..waiting import require
 from .subject import Subject
 
@@ -12,9 +16,26 @@ _ADDRESS_OF = {"primary": "a", "standby": "b"}
 class Baseline(Subject):
     def __init__(self, setting, topology, announce):
         super().__init__(setting, topology, announce)
-        workload, record = setting.workload, "baseline.record"
-        verb = "listen" if workload.peers.initiator == "peer" else "dial"
+        self._lost = {}  # For each blow, the addresses that it cuts, and from which peers.
+        self._host_routes = set()
         own = setting.network.addresses_of(*addresses.MACHINES)
+        self.servers["a"] = self._install_relay(own) if topology.backends else self._install_endpoint(own)
+        topology.machines["a"].programs.append(self.servers["a"])
+        if topology.routers:
+            routing.install_on_baseline(setting, topology.machines["a"])
+
+    def _install_relay(self, own):
+        setting, peer = self.setting, self.setting.workload.peers
+        self.backends = backends.Backends(setting, self.topology.backends)
+        self.applications, self.application_records = self.backends.players, [backends.RECORD]
+        command = [setting.tool("hitless-plain-relay"), addresses.SCTP_PORT]
+        command += [setting.network.udp_port if peer.transport == "udp" else 0, peer.streams, *own]
+        command += [backends.address_of(setting, index) for index in range(len(self.applications))]
+        return Program("baseline", command, setting.log("baseline"))
+
+    def _install_endpoint(self, own):
+        setting, record = self.setting, "baseline.record"
+        verb = "listen" if setting.workload.peers.initiator == "peer" else "dial"
         command = [
             setting.tool("hitless-peer"),
             *peers.stack_options(setting, "usrsctp", own, setting.network.udp_port),
@@ -22,21 +43,19 @@ class Baseline(Subject):
         command += ["--associations", peers.write_gateway_table(setting, setting.path("baseline.table"), verb)]
         command += ["--schedule", peers.outbound_schedule(setting), "--record", setting.path(record)]
         command += ["--sack-delay-ms", 0, "--parallel"]  # Taking turns would cost it a third of its capacity or more.
-        self._endpoint = peers.ReferencePeer("baseline", command, setting.log("baseline"))
-        self._lost = {}  # For each blow, the addresses that it cuts, and from which peers.
-        self._host_routes = set()
-        self.servers["a"] = self.applications["a"] = self._endpoint
+        self.applications["a"] = peers.ReferencePeer("baseline", command, setting.log("baseline"))
+        self.applications["a"].order("open", "open")
         self.application_records = [record]
-        topology.machines["a"].programs.append(self._endpoint)
-        if topology.routers:
-            routing.install_on_baseline(setting, topology.machines["a"])
+        return self.applications["a"]
 
     async def bring_up(self):
         self.topology.start_routing()
         await self.topology.require_routes()
-        self.topology.machines["a"].start(self._endpoint)
-        self._endpoint.order("open", "open")
-        await require(lambda: self._endpoint.ready, [self._endpoint], "The baseline endpoint was not ready")
+        for host in self.topology.backends:
+            host.start(self.applications[host.name])
+        self.topology.machines["a"].start(self.servers["a"])
+        players = list(self.applications.values())
+        await require(lambda: all(each.ready for each in players), players, "The baseline endpoint was not ready")
 
     def aim(self, fault):
         if fault.target in _ADDRESS_OF and fault.do in ("power-off", "wipe", "isolate", "deaf", "mute", "cut-peers"):

@@ -1,0 +1,5 @@
+set(peer ${PROJECT_SOURCE_DIR}/reference-peer)
+add_executable(hitless-plain-relay main.cc ${peer}/address.cc ${peer}/turn_taking.cc ${peer}/usrsctp_stack.cc)
+target_include_directories(hitless-plain-relay PRIVATE ${peer})
+target_link_libraries(hitless-plain-relay PRIVATE Threads::Threads usrsctp ${CMAKE_DL_LIBS})
+target_compile_options(hitless-plain-relay PRIVATE -Wno-error)

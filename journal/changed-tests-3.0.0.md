@@ -119,7 +119,11 @@ The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `t
 
 ## The proxy's servers
 
-In one run of 18, the Diameter server of `tests/proxy/backend.py` crashed with a broken pipe, as it answered a relay that the test had just killed. It now drops that answer. `proxy_servers` asserts what it did, and still demands an answer to every request. Nobody else has checked this yet.
+In one run of 18, the Diameter server of `tests/proxy/backend.py` crashed with a broken pipe, as it answered a relay that the test had just killed. It now drops that answer. `proxy_servers` asserts what it did, and still demands an answer to every request. [It is checked](proxy.md#the-tests-that-had-changed).
+
+## The proxy's simulator (not yet checked by another)
+
+A backend that the proxy has left now loses what it has not read, and a quarter of the backends reject checks. Both are stricter. A peer may outlive its leg only if its backend rejects checks, or was sent a packet after its end. That is stricter on a noisy wire, and looser for an ABORT that is lost with the primary's power.
 
 ## Surges, and the rings
 

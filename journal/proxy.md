@@ -31,7 +31,7 @@ To match by context would have aborted that leg, which the backend would notice.
 | A standing association alone. | osmo-stp closes at once one that it does not know, and freeDiameterd does after 20 s. |
 
 We use the last two together. An ABORT without a cause, a restart and a timeout are deaths in any case. The simulator found two holes. A check that was younger than 250 ms when the backend was killed counted as rejected, so now only the second brief one in a row does.
-And a successor replaced its predecessor's check, and so missed a kill and restart of 30 ms during the takeover; it now inherits that association. What is left: a backend that rejects checks, and is back within 100 ms, has its peers closed and not moved. So has one that is back as soon, if the network loses the end of its check.
+And a successor replaced its predecessor's check, and so missed a kill and restart of 30 ms during the takeover; it now inherits that association. Two more were [mended later](#a-second-reading).
 A third hole: our own ABORT has no answer, so a backend that had lost power just before it took unread messages with it, unlisted. Such an end now waits for the check too. To list at every abort would have let any peer pin a minute of the pool's copies.
 
 **What a dead backend may not have had.** Its SCTP acknowledges a message before the program reads it, so the failed sends are not enough. We considered three places for copies.
@@ -67,17 +67,44 @@ A message costs 26 to 30 µs of the processor, against 16 without the proxy, sin
 That first mend missed the DUNA itself, which `Classify` calls a *doubt* and not an announcement. It passed four runs of five only because osmo-stp mostly sees all the legs close at once. We had guessed at races with the new backend.
 Doubts are now dropped too, from the moment at which the backend sheds its peers. The price: a true DUNA of that moment is lost, and the peer learns it from the new backend's answer to its next message or audit.
 
-## Tests that changed after a failure (not yet checked by another)
+## A second reading
 
-- On a noisy wire, the simulator lets a peer outlive its leg if a new leg has its source port. In seeds 10889, 22445, 22516 and 22768 the backend's ABORT was lost, and the peer was moved.
-- The SIP client of `tests/proxy/` dials again if its kernel still holds its port. It used to crash.
+Someone who had not written the proxy read it, and its simulator's excuses, for ways to lose a message or a call. Each find has a test in `tests/proxy/bridge_test.cc`, and most have a mutant.
 
-**Open.** In `--class proxy --seed 31431`, on a build just before f58302dc, a standby sent the refusal of an INIT after a pause of 1.2 s.
-The peer had meanwhile connected with the same tag, so it took that ABORT.
-Found by reading, and not yet shown: the proxy does not order its replays by `Replay::MustFollow`, as `hitless exec` does. So the replay of an ASP that has gone inactive could override the active one, if it comes later.
+**A forced drain lost messages in silence.** The guide advised `drain --force` for a program that hangs. Its kernel completes our SHUTDOWN with the messages unread, and the proxy took that for delivery.
+The simulator could not see it, since it counted as read whatever a living program still held at the end of an association. It now stops a backend that has been left, and hangs half of those first.
+The copies of every leg that we leave are now listed. That also covers what an STP drops because the destination's leg has closed first. To make that rare, no leg is closed until the backend has said nothing on any for 100 ms, or 1 s has passed.
+The price is that a forced drain keeps a minute of the pool's copies, as a death does. In return, a leg that has carried no data now keeps none: before, any stranger whom a backend aborted did.
 
-## A lead
+**Replays had no order.** An ASP that had left a context could displace the one that stayed, and two routes to one point code could change places. `hitless exec` had both rules in `RegistrationOrder`, which now serves both.
 
-At a forced drain, DATA that reaches the old STP just after its destination's leg has closed could be dropped there and not listed, because `Fate::kLeft` does not call `NoteLost`. This is from reading, and no run has shown it.
+**One message could stop a pool.** A SIP request of 1 MiB that is nearly all Call-ID made an entry larger than the table takes. The commit was refused, the proxy began anew, and met the same message. A key over 1 KiB now counts as none.
 
-On an idle machine with four cores for each gateway, at 97531a1b, `proxy-rated` had a median of 8.9 ms and a p99 of 26. `proxy` passed, with stalls of 286 and 66 ms.
+**A backend that is back within 100 ms** had its peers closed, if it rejects checks or the end of its check was lost. The old rule closed a peer unless there was a sign of death. The new one closes it only on proof of life: the check's association is older than the leg, and outlasts it.
+That is the cheaper mistake. A close that is taken for a death costs a replay, and a backend that means it closes again. The rule also mends a case that nobody had listed, in which a slow peer keeps the leg's end waiting in the mailbox until a successor has forgotten the death.
+
+| we also considered | why not |
+| --- | --- |
+| Any older leg as the witness, for backends that reject checks. | One lost packet among hundreds, or one leg whose kernel still flushes its queue, would vouch for a dead process. |
+| Close the check's association, and see whether that ends in order. | The kernel of a killed process answers a SHUTDOWN and heartbeats too. |
+| Believe at once a leg that ends alone, while others stay. | We built that, to spare a close the 4 s in which a lost end is repeated. In 2 seeds of 8,000 the network lost the ends of the check and of the only other leg. A close that follows an ASP Down or a Disconnect-Peer still passes in 100 ms. |
+
+The simulator's backends now reject checks in a quarter of the seeds. That showed a loss in 1 seed of 5,600: a peer aborted, its backend had just lost power, and it was back before we asked. Our own abort now lists the copies too unless the check has stood.
+What is left: if a backend without a kernel's SCTP dies and is back within 100 ms of a peer's abort, its check has not yet noticed, and that peer's unread messages are not listed.
+
+### A paused standby's late refusal
+
+A standby that was paused for 1.2 s sent the refusal of an INIT after the primary had accepted its repeat, which has the same tag. The peer took that ABORT.
+
+| remedy | why not, or why |
+| --- | --- |
+| The standby drops refusals when it wakes. | It knows only of long pauses, and can be paused between its look and its send. |
+| Refusals leave only by the primary. | Without adoption they would come from an address that the peer has not dialled, and it would ignore them. |
+| An INIT that the mate may yet refuse stays refused. | Chosen. The peer dials again with a new tag, as it would have if the refusal had been on time. The primary forgets a refusal 1 s after it, if its standby is then in sync. |
+
+A primary can likewise be paused between its look at the lease and its send, and its successor knows nothing of that refusal. Only the fence stops it. Without one, 1 seed of 8,000 showed it.
+
+### The tests that had changed
+
+- The excuse for a peer that outlives its leg covered every noisy seed, and missed an ABORT that was lost with the primary's power (seed 8161). It now needs the backend to have been sent a packet after its end, or to reject checks.
+- `proxied.py` excuses a killed backend's message only if no SACK covered it, which is stricter than before. The SIP client's second dial and the Diameter server's dropped answer change nothing that is asserted.

@@ -16,6 +16,11 @@ enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed };
 // and a successor makes it again.
 class Batch {
  public:
+  struct Closing {
+    Association association = 0;
+    bool aborts = false;
+  };
+
   explicit Batch(client::Core& core) : core_(core) {}
 
   // One more message, and a few entries, still fit a batch that is not full.
@@ -39,6 +44,8 @@ class Batch {
   // After kQueueFull, call it again before anything is added. After any other failure the ownership is of no more use.
   client::Result Commit();
   bool is_empty() const;
+  const auto& sends() const { return sends_; }
+  const auto& requests() const { return requests_; }
   client::Ticket last_commit() const { return last_commit_; }
   bool IsAccepted(client::Ticket ticket) const { return core_.Acceptance(ticket) == client::Status::kOk; }
   // Whether the first commit with at least that ticket has been made, and is accepted. Ask again until it is.
@@ -47,11 +54,6 @@ class Batch {
   bool IsConfirmed(Association association);
 
  private:
-  struct Closing {
-    Association association = 0;
-    bool aborts = false;
-  };
-
   ByteView KeyOf(Kind kind, const auto& key) {
     key_.clear();
     Encoder{key_}(kind, key);

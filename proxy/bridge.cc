@@ -65,7 +65,9 @@ std::unique_ptr<Bridge> Bridge::Load(Shared& shared, ByteView stored) {
     bridge->chosen_ = &shared.backends.Named(bridge->backend_name_);
     ++bridge->chosen_->peers;
   }
-  bridge->SetMoving(bridge->replay_ && !bridge->replay_->done());
+  for (const exec::Seniority& each : bridge->transcript_.seniorities())
+    shared.moment = std::max(shared.moment, each.moment);
+  bridge->SetMoving(bridge->backend_.end || (bridge->replay_ && !bridge->replay_->done()));
   return bridge;
 }
 
@@ -163,8 +165,8 @@ exec::Protocol Bridge::ProtocolOf(const client::Message& message) const {
 }
 
 void Bridge::Observe(Party from, const client::Message& message) {
-  is_changed_ |=
-      transcript_.Observe(ProtocolOf(message), from, message.payload, message.payload_protocol, message.stream);
+  is_changed_ |= transcript_.Observe(ProtocolOf(message), from, message.payload, message.payload_protocol,
+                                     message.stream, ++shared_.moment);
   is_changed_ |= !std::exchange(is_used_, true);
 }
 
@@ -210,6 +212,8 @@ void Bridge::ToBackend(client::Message message, uint8_t times) {
   Contract::Terms terms = Contract{}.TermsOfRead(protocol, 0, message.payload, 0);
   // A peer whose watchdog goes unanswered takes the link for dead.
   const bool is_watchdog = protocol == exec::Protocol::kDiameter && exec::IsWatchdogRequest(message.payload);
+  // With a longer key, the entry might not fit the table.
+  if (terms.key.size() > client::kMaxKeySize) terms = {};
   if (terms.at_rest == Contract::AtRest::kStaysOpen || is_watchdog) {
     owed_.Put({peer_.id, message, std::move(terms.key), backend_.id, static_cast<uint8_t>(times + 1),
                terms.may_repeat || is_watchdog, shared_.now});
@@ -229,6 +233,7 @@ void Bridge::ToBackend(client::Message message, uint8_t times) {
 }
 
 void Bridge::KeepCopy(const client::Message& message, Association reader) {
+  if (reader != 0) is_changed_ |= !std::exchange(backend_.has_copies, true);
   if (address_text_.empty()) address_text_ = caller_.address();
   shared_.copies.Add({.lineage = shared_.lineage,
                       .tags = tags_,

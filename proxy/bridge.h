@@ -5,7 +5,7 @@
 #include "proxy/listing.h"
 #include "proxy/owed.h"
 #include "proxy/source_ports.h"
-#include "replay/replay.h"
+#include "replay/registration_order.h"
 #include "replay/reset.h"
 
 namespace hitless::proxy {
@@ -47,7 +47,9 @@ class Bridge {
     SourcePorts& source_ports;
     Listing& listing;
     Copies& copies;
-    size_t moving = 0;  // bridges that have lost one backend, and are not ready on the next
+    absl::flat_hash_set<Bridge*> moving;    // Each has lost one backend, and is not ready on the next.
+    exec::RegistrationOrder<Bridge> order;  // of their replays
+    uint64_t moment = 0;                    // see exec::Seniority
   };
 
   Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port);
@@ -72,6 +74,7 @@ class Bridge {
   size_t open_requests() const { return owed_.size(); }
   bool is_held_up() const { return !peer_.waiting.empty() || !backend_.waiting.empty() || has_owed_to_give(); }
   bool is_over() const;
+  const exec::Replay* begun_replay() const;  // to the next backend
 
  private:
   using Reason = mailbox::AsideItem::Reason;
@@ -86,6 +89,7 @@ class Bridge {
     Association id = 0;
     uint16_t streams = 0;         // outbound
     bool merges_streams = false;  // A message has had to take another.
+    bool has_copies = false;      // of messages that were sent on it
     std::optional<End> end;       // once its Down is consumed
 
     std::deque<client::Event> waiting;
@@ -96,7 +100,9 @@ class Bridge {
 
     bool is_up() const { return id != 0 && !ended_at; }
     bool is_finished() const { return end && waiting.empty(); }
-    static void Fields(auto& self, auto&& visit) { visit(self.id, self.streams, self.merges_streams, self.end); }
+    static void Fields(auto& self, auto&& visit) {
+      visit(self.id, self.streams, self.merges_streams, self.has_copies, self.end);
+    }
   };
   // Why we end the leg to the backend, though the peer stays. The values are stored.
   enum class Leaving : uint8_t { kNo, kAsked, kDead };
@@ -141,10 +147,12 @@ class Bridge {
   void WatchBackend();
   void StepReplay();
   Fate JudgeEnd();
+  Fate JudgeClose();
   void OnBackendGone(Fate fate);
   const char* WhyNoMove() const;
   void Move();
   void SetMoving(bool is_moving);
+  bool is_moving() const { return shared_.moving.contains(this); }
   void GiveUp(std::string_view why);
   void CloseLegs();
   bool IsFlushed(const Leg& leg);
@@ -190,7 +198,6 @@ class Bridge {
   std::optional<Instant> hurried_at_;
   std::optional<client::Ticket> last_sends_in_;  // before an abort: the first commit from that ticket on
   std::optional<uint64_t> owed_from_ = 0;        // the TSN from which some may not be on the present leg
-  bool is_moving_ = false;
   Instant wake_at_ = kNever;
 };
 

@@ -10,8 +10,10 @@ constexpr Duration kEndSettlesWithin = 100ms;
 constexpr Duration kSameDeathWithin = 1s;
 // A backend that is alive has this long for its last answers, since it can send nothing after our SHUTDOWN.
 constexpr Duration kLastAnswersWithin = 1s;
+// It has none left once it has said nothing to any peer for so long. One that routes answers on another leg.
+constexpr Duration kQuietFor = 100ms;
 // A backend that routes between its peers needs them all, before their data comes.
-constexpr Duration kOthersFollowWithin = 1s;
+constexpr Duration kOthersFollowWithin = 1s, kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 // A peer whose backends keep dying may be the cause.
 constexpr uint8_t kMostMovesInARow = 3;
@@ -31,7 +33,12 @@ void Bridge::SetBackend(Backend* backend) {
 }
 
 void Bridge::SetMoving(bool is_moving) {
-  if (std::exchange(is_moving_, is_moving) != is_moving) is_moving ? ++shared_.moving : --shared_.moving;
+  if (is_moving && shared_.moving.insert(this).second) shared_.order.Add(*this, transcript_);
+  if (!is_moving && shared_.moving.erase(this) != 0 && shared_.moving.empty()) shared_.order = {};
+}
+
+const exec::Replay* Bridge::begun_replay() const {
+  return replay_ && backend_.is_up() && leaving_ == Leaving::kNo ? &*replay_ : nullptr;
 }
 
 // With no backend at all it waits for as long as one may take to restart.
@@ -110,7 +117,8 @@ void Bridge::WatchBackend() {
   leaving_since_ = leaving_since_.value_or(shared_.now);
   if (leaving_ == Leaving::kDead || IsPast(*leaving_since_ + kLastAnswersWithin + shared_.settings.dead_after)) {
     Close(backend_, exec::Ending::kAbort);
-  } else if (owed_.empty() || IsPast(*leaving_since_ + kLastAnswersWithin)) {
+  } else if (IsPast(*leaving_since_ + kLastAnswersWithin) ||
+             (owed_.empty() && IsPast(std::max(*leaving_since_, chosen_->check.heard_at) + kQuietFor))) {
     Close(backend_, exec::Ending::kShutdown);
   }
 }
@@ -130,9 +138,18 @@ Bridge::Fate Bridge::JudgeEnd() {
   const bool may_be_meant = reason == kShutdown || reason == kApplicationAborted ||
                             (reason == kPeerAborted && backend_.end->abort_cause != 0);
   if (!may_be_meant || chosen_->check.lost_at() + kSameDeathWithin >= *backend_.ended_at) return Fate::kLost;
-  if (chosen_->check.confirmed_at() >= settled_at) return Fate::kClosed;
+  if (chosen_->check.confirmed_at() >= settled_at) return JudgeClose();
   chosen_->check.Confirm(settled_at);
   return IsPast(settled_at + 2 * shared_.settings.dead_after) ? Fate::kLost : Fate::kUndecided;
+}
+
+// A backend that is restarted at once takes handshakes too. So a peer that could be moved is closed only on proof: the
+// check's association is older than the leg, and outlasts it. A backend that means its close will repeat it.
+Bridge::Fate Bridge::JudgeClose() {
+  if (ending_ != exec::Ending::kNone || !peer_.is_up() || WhyNoMove()) return Fate::kClosed;
+  if (!chosen_->check.HasStoodSince(backend_.id)) return Fate::kLost;
+  // The network may have lost the check's end, which will then be repeated.
+  return IsPast(*backend_.ended_at + shared_.settings.dead_after) ? Fate::kClosed : Fate::kUndecided;
 }
 
 const char* Bridge::WhyNoMove() const {
@@ -151,13 +168,16 @@ const char* Bridge::WhyNoMove() const {
 
 void Bridge::OnBackendGone(Fate fate) {
   if (fate == Fate::kUndecided) return;
-  // An abort also discards what its own program has not read.
-  if (fate == Fate::kLost || backend_.end->reason == client::CloseReason::kPeerAborted)
-    shared_.copies.NoteLost(backend_.id);
+  // A program that we leave may hang, or be stopped next. Its own abort discards what it has not read, and ours has no
+  // answer that shows it alive.
+  const client::CloseReason reason = backend_.end->reason;
+  const bool reads_all = fate == Fate::kClosed && reason != client::CloseReason::kPeerAborted &&
+                         (reason == client::CloseReason::kShutdown || chosen_->check.HasStoodSince(backend_.id));
+  if (backend_.has_copies && !reads_all) shared_.copies.NoteLost(backend_.id);
   const bool has_held = shared_.now >= backend_.opened_at + kMoveHasHeldAfter;
   moves_ = (has_held ? 0 : moves_) + (fate == Fate::kLost ? 1 : 0);
   if (fate == Fate::kClosed && ending_ == exec::Ending::kNone)
-    ending_ = backend_.end->reason == client::CloseReason::kShutdown ? exec::Ending::kShutdown : exec::Ending::kAbort;
+    ending_ = reason == client::CloseReason::kShutdown ? exec::Ending::kShutdown : exec::Ending::kAbort;
   backend_ = {};
   leaving_ = Leaving::kNo;
   leaving_since_.reset();
@@ -186,7 +206,10 @@ void Bridge::Move() {
 
 void Bridge::StepReplay() {
   if (!backend_.is_up() || leaving_ != Leaving::kNo || ending_ != exec::Ending::kNone) return;
-  if (replay_ && replay_->has_due() && shared_.batch.HasRoom(backend_.id)) {
+  const bool is_held_back = shared_.order.HoldsBack(*this, transcript_, shared_.moving) &&
+                            !IsPast(backend_.opened_at + shared_.settings.dead_after / 2);
+  if (is_held_back) WakeAt(shared_.now + kOthersStepWithin);
+  if (replay_ && replay_->has_due() && !is_held_back && shared_.batch.HasRoom(backend_.id)) {
     for (exec::Letter& letter : replay_->TakeDue()) {
       const auto stream = std::min<uint16_t>(letter.stream, backend_.streams - 1);
       shared_.batch.Send(backend_.id, {0, std::move(letter.payload), stream, letter.payload_protocol}, 0);
@@ -214,7 +237,7 @@ void Bridge::StepReplay() {
 
   replayed_at_ = replayed_at_.value_or(shared_.now);
   const bool needs_others = transcript_.protocol() == exec::Protocol::kM3ua || replay_->is_of_relay();
-  if (!released_at_ && needs_others && shared_.moving > 0 && !IsPast(*replayed_at_ + kOthersFollowWithin)) return;
+  if (!released_at_ && needs_others && !shared_.moving.empty() && !IsPast(*replayed_at_ + kOthersFollowWithin)) return;
   released_at_ = released_at_.value_or(shared_.now);
   // A new Origin-State-Id tells a Diameter peer that the sessions are gone. A relay has none.
   hides_restart_ =
@@ -244,7 +267,7 @@ void Bridge::Hurry() { hurried_at_ = hurried_at_.value_or(shared_.now); }
 
 void Bridge::CloseLegs() {
   using exec::Ending;
-  if (ending_ == Ending::kNone && peer_.is_finished() && !has_owed_to_give() && (!is_moving_ || backend_.id == 0)) {
+  if (ending_ == Ending::kNone && peer_.is_finished() && !has_owed_to_give() && (!is_moving() || backend_.id == 0)) {
     ending_ = peer_.end->reason == client::CloseReason::kShutdown ? Ending::kShutdown : Ending::kAbort;
     is_changed_ = true;
   }

@@ -25,6 +25,7 @@ class HealthCheck {
 
   bool Awaits(uint64_t context) const { return context != 0 && context == context_; }
   Association association() const { return association_; }
+  bool HasStoodSince(Association leg) const { return association_ != 0 && association_ < leg; }
   Instant confirmed_at() const { return confirmed_at_; }  // when the last handshake that succeeded was begun
   Instant lost_at() const { return lost_at_; }            // the last sign that the backend's process had gone
 

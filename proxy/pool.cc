@@ -210,14 +210,14 @@ void Pool::StepBridges() {
     slot.wake_at = kNever;
     Wake(slot);
   }
-  const bool were_moving = shared_.moving > 0;
+  const bool were_moving = !shared_.moving.empty();
   for (size_t left = due_.size(); left > 0 && !batch_.is_full(); --left) {
     Slot& slot = *due_.front();
     due_.pop_front();
     slot.is_due = false;
     StepBridge(slot);
   }
-  if (were_moving && shared_.moving == 0) WakeAll(/*only_held_up=*/true);
+  if (were_moving && shared_.moving.empty()) WakeAll(/*only_held_up=*/true);
 }
 
 // While no backend takes peers, the pair refuses their handshakes, so that they turn to another node.
@@ -275,7 +275,7 @@ bool Pool::is_at_rest() const {
   const auto is_settled = [](const auto& each) {
     return !each.second.bridge->is_held_up() && each.second.bridge->backend_leg() != 0;
   };
-  return events_.empty() && strays_.empty() && listing_.is_empty() && shared_.moving == 0 &&
+  return events_.empty() && strays_.empty() && listing_.is_empty() && shared_.moving.empty() &&
          std::ranges::all_of(slots_, is_settled);
 }
 

@@ -19,7 +19,7 @@ void Replays::OnResumed() {
 }
 
 void Replays::OnInherited(const AssociationRef& association) {
-  registration_order_.Add(association);
+  registration_order_.Add(*association, association->transcript);
   for (const Seniority& each : association->transcript.seniorities()) context_.uplink->CountMomentsFrom(each.moment);
 }
 
@@ -86,7 +86,7 @@ void Replays::StepJuniors() {
                         context_.sockets.unread.empty() && context_.threads.Look() != Activity::kRunning;
   for (AssociationRef& each : std::exchange(juniors_, {})) {
     if (!each->socket) continue;
-    if (!is_stuck && registration_order_.HoldsBack(*each, context_.associations.awaited)) {
+    if (!is_stuck && registration_order_.HoldsBack(*each, each->transcript, context_.associations.awaited)) {
       juniors_.push_back(std::move(each));
     } else {
       context_.commits.OnStir();
@@ -113,7 +113,7 @@ void Replays::Step(Association& association) {
   context_.commits.OnStir();
   if (Replaying* const replaying = context_.succession.As<Replaying>())
     replaying->OnReplayStep(association.replay.has_value());
-  if (registration_order_.HoldsBack(association, context_.associations.awaited))
+  if (registration_order_.HoldsBack(association, association.transcript, context_.associations.awaited))
     return juniors_.push_back(association.shared_from_this());
   GiveDue(association);
   if (association.is_replaying()) return;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sidecar/registration_order.h"
+#include "replay/registration_order.h"
 #include "sidecar/socket.h"
 
 namespace hitless::exec {
@@ -48,7 +48,7 @@ class Replays {
   Context& context_;
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last
   std::vector<AssociationRef> joiners_;                // whose replay has not begun
-  RegistrationOrder registration_order_;
+  RegistrationOrder<Association> registration_order_;
   std::vector<AssociationRef> juniors_;  // which that holds back
   Instant last_step_ = kLongAgo;
   Instant quiet_ends_ = kNever;

@@ -130,11 +130,11 @@ std::optional<std::string> ProxyBook::Outstanding(const Listed& listed) {
     if (talk.ending || talk.other == 0) continue;
     // With enough faults, a close cannot be told from a backend's death.
     const bool must_follow = talk.is_backends || (circumstances_.single_faults && !has_outages);
-    // So is an ABORT that the network has lost, since the next one has no cause.
     const auto is_its_next_leg = [&](const Talk& each) {
       return each.is_backends && !each.ending && each.source_port == talks_[talk.other].source_port;
     };
-    const bool has_moved = !talk.is_backends && !circumstances_.timed && std::ranges::any_of(talks_, is_its_next_leg);
+    const bool has_moved =
+        !talk.is_backends && talks_[talk.other].may_pass_for_death && std::ranges::any_of(talks_, is_its_next_leg);
     if (talks_[talk.other].ending && must_follow && !has_moved)
       return fmt::format("conversation {} has outlived its other leg", number);
   }

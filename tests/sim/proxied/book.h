@@ -35,7 +35,8 @@ class ProxyBook {
     bool may_move = false;      // a backend's
     bool is_disturbed = false;  // so its letters are not timed
     bool is_closed_on_purpose = false;
-    uint32_t losses = 0;  // of a peer's backends
+    bool may_pass_for_death = false;  // that close
+    uint32_t losses = 0;              // of a peer's backends
   };
   // What the operator is shown.
   struct Listed {

@@ -1,5 +1,7 @@
 #include "proxied/ends.h"
 
+#include "proxy/settings.h"
+
 namespace hitless::sim {
 namespace {
 
@@ -39,12 +41,17 @@ void Speaker::OnEstablished(Conversation conversation) {
   run_.After(0s, [this, conversation] {
     if (conversation != conversation_ || !talk()) return;
     if (!is_reading_) SetReading(false);
+    if (is_rejected) stack_.Act([](PeerAssociation& each) { each.Shutdown(); });
     if (!talk()->is_backends && talk()->dialect != Dialect::kPlain) Send({Saying::Kind::kOpens});
   });
 }
 
 void Speaker::OnEnded(Conversation conversation, Ending ending) {
-  // A message is delivered once its association has ended with the program alive, whatever becomes of that later.
+  // A message is delivered once an end has closed its association with the program alive, whatever becomes of that
+  // later. A backend that the proxy has left is stopped, with what it has not read.
+  const ProxyBook::Talk &ended = book_[conversation], &peers = book_[ended.other];
+  const bool is_left = ended.may_move && !ended.is_closed_on_purpose && !peers.is_closed_on_purpose && !peers.ending;
+  if (is_left) std::erase_if(unread_, [&](const auto& each) { return each.first == conversation; });
   for (const auto& [at, saying] : unread_) {
     if (saying.kind == Saying::Kind::kData && at == conversation) book_.OnRead(saying.number);
   }
@@ -155,8 +162,11 @@ void Backend::OnPacket(const IpAddress& from, ByteView bytes) {
     speaker =
         &all_.emplace_back(site_, book_, profile_,
                            ProxyBook::Talk{.owner = index_, .is_backends = true, .source_port = packet.source_port});
+    speaker->is_rejected = rejects_checks && packet.source_port >= proxy::PoolSettings::kFirstCheckPort;
     speaker->on_began = [this](ProxyBook::Talk& talk) { talk.may_move = talk.is_disturbed = is_shedding; };
   }
+  // If its ABORT was lost, the next has no cause.
+  if (!opens && !speaker->talk()) book_[speaker->stack().conversation()].may_pass_for_death = true;
   // A cookie of an earlier process is not valid.
   if (packet.Has(ChunkType::kCookieEcho) && !speaker->stack().HasOffered(packet)) return;
   speaker->stack().OnPacket(from, bytes);
@@ -173,7 +183,7 @@ void Backend::Become(State state) {
 std::vector<Speaker*> Backend::speakers() const {
   std::vector<Speaker*> alive;
   for (const auto& [port, speaker] : by_port_) {
-    if (speaker && !speaker->is_dead && speaker->talk()) alive.push_back(speaker);
+    if (speaker && !speaker->is_dead && !speaker->is_rejected && speaker->talk()) alive.push_back(speaker);
   }
   return alive;
 }

@@ -23,6 +23,7 @@ class Speaker final : public Witness {
   bool is_dead = false;
   bool is_powered = true;
   bool ignores_resets = false;
+  bool is_rejected = false;  // The program closes each association at once.
   std::function<void(ProxyBook::Talk&)> on_began;
 
  private:
@@ -65,7 +66,8 @@ class Backend final : public Remote {
   State state() const { return state_; }
   std::vector<Speaker*> speakers() const;  // that are alive, and have an association
 
-  bool is_shedding = false;  // The operator has asked for its peers to be moved, and may have taken that back.
+  bool rejects_checks = false;  // as osmo-stp does
+  bool is_shedding = false;     // The operator has asked for its peers to be moved, and may have taken that back.
 
  private:
   Site& site_;

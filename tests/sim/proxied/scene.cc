@@ -33,6 +33,7 @@ ProxyScene::ProxyScene(Site& site) : site_(site), run_(site.run), out_until_(sit
     settings_.backends.push_back({fmt::format("backend-{}", backends_.size()), profile.addresses, profile.port,
                                   static_cast<uint32_t>(run_.dice.Between(1, 3))});
     site.segment.Attach(backends_.emplace_back(site, book_, profile, backends_.size()));
+    backends_.back().rejects_checks = run_.dice.Percent(25);
   }
   for (const PeerProfile& profile : site.plan.callers) {
     const ProxyBook::Talk talk{.owner = peers_.size(), .dialect = static_cast<Dialect>(run_.dice.Below(4))};
@@ -133,6 +134,7 @@ void ProxyScene::EndFromPeer(Speaker& peer) {
 void ProxyScene::EndFromBackend(Speaker& leg) {
   run_.Trace("fault", "conversation {} is ended by its backend", leg.stack().conversation());
   leg.talk()->is_closed_on_purpose = book_[leg.talk()->other].may_end = true;
+  leg.talk()->may_pass_for_death = backends_[leg.talk()->owner].rejects_checks;
   leg.stack().Act(
       [&](PeerAssociation& each) { run_.dice.Percent(50) ? each.Shutdown() : each.Abort(/*says_why=*/true); });
 }
@@ -172,6 +174,11 @@ void ProxyScene::Outage() {
     backend.Become(how < 2 ? Backend::State::kKilled : Backend::State::kPoweredOff);
   } else {
     backend.is_shedding = true;
+    if (run_.dice.Percent(50)) {  // It hangs.
+      for (Speaker* const leg : backend.speakers()) {
+        if (leg->is_reading()) StopReading(*leg);
+      }
+    }
     Command(how == 3 ? kEmpty : kRemove, index);
   }
   Later(run_.dice.Spread(how == 2 ? 500ms : 20ms, 10s), [this, &backend, index, how] {
@@ -226,7 +233,7 @@ std::optional<std::string> ProxyScene::Unsettled() {
   if (!std::ranges::all_of(peers_, &Speaker::is_ready)) return "a peer has no association";
   if (status.peers != peers_.size()) return "the proxy has a peer that has gone";
   size_t legs = 0;
-  for (const Backend& backend : backends_) legs += backend.speakers().size();
+  for (const Backend& backend : backends_) legs += backend.speakers().size() + (backend.rejects_checks ? 1 : 0);
   if (legs != peers_.size() + backends_.size()) return "the backends have other associations than peers and checks";
   if (std::optional<std::string> outstanding = book_.Outstanding(Listed())) return outstanding;
   return status.open_requests == 0 ? std::nullopt : std::optional("the proxy holds a request for ever");

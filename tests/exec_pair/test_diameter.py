@@ -169,7 +169,7 @@ time.sleep(100)
     first.await_saying("shut")
     send_and_knock(peer, association, port, diameter(ANSWER, 1))
     eventually(lambda: peer.of(hitless.Down, association))
-    first.crash()
+    first.crash_unless_it_has_left()
     assert start(DIAMETER_READER % "SOCK_STREAM").await_saying("read")[0] == diameter(REQUEST, 1).hex()
 
 

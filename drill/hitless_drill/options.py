@@ -61,7 +61,7 @@ def _add_subject(group):
     add("--bin", type=Path, metavar="DIR", help="takes `hitless` and the application from another build")
     add("--cores", type=_checked(int, schema.integer(0, 1024)), metavar="N", help="reserves so many for each machine")
     add("--cards", action="store_true", help="has each machine pay for its own packets only; needs --cores")
-    add("--lean", type=_checked(int, schema.integer(1, 10**6)), metavar="N", help="all peers but N are cheap ones")
+    add("--lean", type=_checked(int, schema.integer(0, 10**6)), metavar="N", help="all peers but N are cheap ones")
     add("--exec", dest="through_exec", action="store_true", help="the application is a socket program, under exec")
     add("--via-standby", action="store_true", help="has the peers dial machine B, which forwards their packets")
     add("--reclaim", action="store_true", help="has a machine that returns take its side back from a spare")
@@ -78,7 +78,7 @@ def _add_modes(group):
 
 def _add_separate_machines(group):
     group.add_argument("--plan", type=_output, metavar="DIR", help="holds plan.toml, and the keys that all roles share")
-    step = group.add_mutually_exclusive_group().add_argument
+    step = group.add_argument
     step("--as", dest="address", metavar="ADDRESS", help="runs the plan's roles for this address, into --keep")
     step("--gather", type=Path, metavar="FAULTS", help="judges --keep, into which every machine's has been copied")
     group.add_argument("--disk", type=_output, metavar="DIR", help="for the WALs and the arbiter's data")

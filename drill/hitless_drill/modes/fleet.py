@@ -186,7 +186,7 @@ def report(settings, etcd_load, progress, options, cores_busy=itertools.repeat(0
         ),
         "etcd": etcd_load,
     }
-    failures = [f"pair{member}: {each}" for member, report in enumerate(reports) for each in report["failures"]]
+    failures = [f"{one.pair}: {each}" for one, report in zip(settings, reports) for each in report["failures"]]
     progress.say(f"{('PASSED', 'FAILED', 'INCONCLUSIVE')[status]}: {statuses.count(0)} of {len(settings)} pairs passed")
     _show(summary, failures, progress)
     if options.json:

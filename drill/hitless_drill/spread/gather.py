@@ -1,4 +1,7 @@
-"""--gather FAULTS: makes each pair's manifest from the roles' notes, and has it judged."""
+"""--gather FAULTS: makes each pair's manifest from the roles' notes, and has it judged.
+
+With --as, only the pairs whose peers are at that address are judged, so that their records need not be copied.
+"""
 
 import json
 import operator
@@ -19,15 +22,17 @@ _CAVEAT = (
 
 async def run(setting, progress, options):
     plan, members = plans.load(options.plan, setting)
+    if options.address:
+        members = [member for member in members if plan.address("peers", member.member) == options.address]
     faults = json.loads(options.gather.read_text())
     for member in members:
         manifest = _manifest(plan, member, faults)
         if not manifest["arbiter"]:
             raise DrillFailed(" ".join([f"The arbiter has no record of {member.pair}.", *manifest["failures"]]))
-        if len(members) > 1:
+        if plan.pairs > 1:
             _excuse_standbys(manifest)
         member.path("manifest.json").write_text(json.dumps(manifest, indent=1))
-    if len(members) == 1:
+    if plan.pairs == 1:
         return judged.judge(members[0], options.json, options.html)
     return fleet.report(members, {}, progress, options)
 
@@ -44,7 +49,7 @@ def _manifest(plan, setting, faults):
         "seed": workload.seed,
         "subject": "pair",
         "notes": [_CAVEAT],
-        "failures": all_of("failure"),
+        "failures": all_of("failure") + list(_late_verdicts(notes, faults, workload.expect.redundant_s)),
         "load_start_ns": start_ns,
         "load_end_ns": start_ns + round(workload.duration_s * 1e9),
         "end_ns": start_ns + round((workload.duration_s + plan.drain_s) * 1e9),
@@ -55,12 +60,25 @@ def _manifest(plan, setting, faults):
         "scheduled": {direction: count for some in all_of("scheduled") for direction, count in some.items()},
         "captures": [Capture.FILE],
         "expect": workload.expect.given(),
-        "faults": [dict(fault) for fault in faults],
+        "faults": sorted(map(dict, faults + all_of("fault")), key=operator.itemgetter("begin_ns")),
         "arbiter": _history([note for note in notes if "record" in note]),
         "machines": {
             name: _use([note for note in notes if note.get("machine") == name]) for name in addresses.MACHINES
         },
     }
+
+
+def _late_verdicts(notes, faults, limit_s):
+    """The judge reads redundancy from the arbiter's record. The machine that has come back must say "protected" too."""
+    for fault in faults:
+        if limit_s and fault["end_ns"]:
+            said = {
+                note["verdict"]
+                for note in notes
+                if note.get("machine") == fault["host"] and 0 < note["at_ns"] - fault["end_ns"] <= limit_s * 1e9
+            }
+            if "protected" not in said:
+                yield f"Within {limit_s} s of its return, {fault['host']} said only {sorted(map(str, said))}."
 
 
 def _excuse_standbys(manifest):

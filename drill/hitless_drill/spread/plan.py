@@ -2,13 +2,13 @@
 
 import ipaddress
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from ..errors import CannotRun
 from ..modes import fleet
 from ..site import addresses
 from ..subjects import arbiters, configuration
-from ..workload.schema import BadKey, integer, key, positive, read
+from ..workload.schema import BadKey, integer, key, number, positive, read
 from ..workload.workload import Application, Network
 
 _GATEWAY_PORTS = ("sctp_udp", "link", "application", "admin")
@@ -27,6 +27,11 @@ class Plan:
     start: float = key(0, positive)  # Of the load, in seconds since 1970.
     drain_s: float = key(8, positive)
     pairs: int = key(1, integer(1, 500))  # Dealt in turn to the addresses of each role.
+    busy_pairs: int = key(500, integer(0, 500))  # The first so many have the workload's rates,
+    quiet_share: float = key(0.01, number(0, 1))  # and the others this share of them.
+    stagger_s: float = key(0, number())  # The pairs start, and later roll, one after another over this time.
+    roll_a_s: float = key(5, positive)  # With --upgrade-from: when the machines `a` begin to roll,
+    roll_b_s: float = key(15, positive)  # and when the others do.
     a: tuple = key((), _addresses)
     b: tuple = key((), _addresses)
     a_link: tuple = key((), _addresses)  # The same machines, on the other two networks.
@@ -39,7 +44,7 @@ class Plan:
 
     def __post_init__(self):
         for name, value in vars(self).items():
-            if not value:
+            if value == () or (name, value) == ("start", 0):
                 raise BadKey([name], "is missing")
         if len(self.arbiter) not in (1, 3):
             raise BadKey(["arbiter"], "must be one address, for the embedded arbiter, or three, for etcd")
@@ -48,10 +53,14 @@ class Plan:
         choices = getattr(self, role)
         return choices[pair % len(choices)]
 
-    def arbiter_settings(self, keys):
+    def turn_s(self, pair):
+        return self.stagger_s * pair / self.pairs
+
+    def arbiter_settings(self, setting):
         if len(self.arbiter) == 1:
             return arbiters.embedded_settings(self.arbiter[0])
-        return arbiters.etcd_settings(self.arbiter, keys)
+        login = {"user": setting.pair, "password_file": configuration.key_file(setting, "etcd")}
+        return arbiters.etcd_settings(self.arbiter, setting.keys) | login
 
 
 class SharedAddresses:
@@ -91,7 +100,7 @@ def load(folder, setting):
     except BadKey as error:
         raise CannotRun(error.describe(path, text)) from None
     _check_workload(setting.workload)
-    for name in ("pair", "application"):
+    for name in ("pair", "application", "etcd"):
         configuration.key_file(setting, name)
     if len(plan.arbiter) > 1:
         arbiters.make_certificates(plan.arbiter, setting.keys)
@@ -100,6 +109,8 @@ def load(folder, setting):
     members = [setting.of_member(pair) for pair in range(plan.pairs)]
     for member in members:
         member.network = SharedAddresses(plan, member.member, setting.workload.peers.count)
+        if member.member >= plan.busy_pairs:
+            member.workload = replace(member.workload, traffic=member.workload.scaled(plan.quiet_share).traffic)
     return plan, members
 
 

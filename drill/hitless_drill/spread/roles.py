@@ -21,7 +21,9 @@ from ..subjects.gateway import application_command
 from ..waiting import require, sleep_until
 from ..workload import schedule
 from . import plan as plans
+from . import upkeep
 
+_START_AHEAD_S = 30  # Of the load, for the last of the gateways.
 _DIAL_AHEAD_S = 6  # Of the load. The pairs must be redundant by then.
 _GATEWAYS_OUTLIVE_S = 3  # The players, so that their end is not taken for a fault.
 
@@ -90,20 +92,33 @@ async def _gateway(name, disk, plan, setting):
         for each, address in setting.network.service.items()
     }
     tables = {"nodes": nodes, "ports": setting.network.gateway_ports, "state_dir": disk / setting.pair / name}
-    tables |= {"arbiter": plan.arbiter_settings(setting.keys), **configuration.associations_of(setting)}
-    command = [setting.hitless(), "run", "--config", configuration.write(setting, name, tables)]
-    gateway, notes = Program(f"gateway on {name}", command, setting.log(name)), Notes(setting, name)
+    tables |= {"arbiter": plan.arbiter_settings(setting), **configuration.associations_of(setting)}
+    file, notes = configuration.write(setting, name, tables), Notes(setting, name)
+    turn_s = plan.turn_s(setting.member)
+    roll_s = getattr(plan, f"roll_{name}_s") + turn_s
+    rolls = bool(setting.old_gateways) and time.time() < plan.start + roll_s
+    gateway = Program(f"gateway on {name}", [setting.hitless(old=rolls), "run", "--config", file], setting.log(name))
+    await _until(plan, turn_s - plan.stagger_s - _START_AHEAD_S)
     gateway.start()
     await _until(plan, 0)
+    work = [_watch(name, gateway, nodes[name]["management"], notes, plan, setting)]
+    if rolls:
+        work.append(upkeep.roll(name, gateway, setting.hitless(), file, notes, (plan.start + roll_s) * 1e9))
+    await asyncio.gather(*work)
+    await _until(plan, setting.workload.duration_s + plan.drain_s + _GATEWAYS_OUTLIVE_S)
+    notes.add_crashes([gateway])
+    gateway.kill()
+
+
+async def _watch(name, gateway, address, notes, plan, setting):
     gateway.measure()
     while time.time() < plan.start + setting.workload.duration_s:
         before_s = gateway.cpu_s
         await asyncio.sleep(1)
         gateway.measure()
-        notes.add(machine=name, cpu_s=gateway.cpu_s - before_s, peak_rss_mb=gateway.peak_rss_mb)
-    await _until(plan, setting.workload.duration_s + plan.drain_s + _GATEWAYS_OUTLIVE_S)
-    notes.add_crashes([gateway])
-    gateway.kill()
+        verdict = await upkeep.verdict(address, setting.network.gateway_ports["admin"])
+        use = {"cpu_s": gateway.cpu_s - before_s, "peak_rss_mb": gateway.peak_rss_mb}
+        notes.add(machine=name, **use, verdict=verdict, at_ns=time.time_ns())
 
 
 async def _peers(plan, setting):
@@ -150,14 +165,18 @@ async def _play(plan, setting, players, notes):
 
 async def _arbiter(plan, setting, members, address, disk):
     host = Here("arbiter", FolderDisk(disk / "arbiter"))
+    is_new = not host.disk.path.exists()
     host.disk.path.mkdir(parents=True, exist_ok=True)
     if len(plan.arbiter) == 1:
         arbiter = arbiters.EmbeddedArbiter(setting, host, address)
     else:
-        arbiter = arbiters.EtcdArbiter(setting, host, plan.arbiter, address)
+        password = configuration.key_file(setting, "etcd").read_text()
+        arbiter = arbiters.EtcdArbiter(setting, host, plan.arbiter, address, password)
     notes = [Notes(member, f"arbiter-{address}") for member in members]
     for member, own in zip(members, notes):
         arbiter.watchers[member.pair] = lambda record, at_ns, own=own: own.add(record=record, at_ns=at_ns)
     await arbiter.bring_up()
+    if is_new and address in plan.arbiter[2:]:
+        await asyncio.to_thread(arbiter.add_users, [member.pair for member in members])
     await _until(plan, setting.workload.duration_s + plan.drain_s + _GATEWAYS_OUTLIVE_S)
     notes[0].add_crashes(host.programs)

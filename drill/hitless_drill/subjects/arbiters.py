@@ -3,6 +3,7 @@
 import base64
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from ..site import addresses, linux
 from ..site.disk import make_disk
@@ -74,11 +75,12 @@ def etcd_settings(members, keys):
 class EtcdArbiter(_Arbiter):
     """Three members with TLS and client certificates, of which those at the address `here` run on this host.
 
-    In the sandbox that is all three, so a fault on the arbiter hits them all.
+    In the sandbox that is all three, so a fault on the arbiter hits them all. A `password` is that of every user.
     """
 
-    def __init__(self, setting, host=None, members=(addresses.ARBITER,) * 3, here=addresses.ARBITER):
+    def __init__(self, setting, host=None, members=(addresses.ARBITER,) * 3, here=addresses.ARBITER, password=None):
         super().__init__(setting, host)
+        self._password = password
         keys = setting.keys
         make_certificates(members, keys)
         self._settings = etcd_settings(members, keys)
@@ -105,6 +107,21 @@ class EtcdArbiter(_Arbiter):
             self.host.programs,
             "etcd did not elect a leader",
         )
+
+    def add_users(self, pairs):
+        """One for each pair, as `hitless init` would have it."""
+
+        def add(user):
+            linux.run(*self._etcdctl("user", "add", f"{user}:{self._password}"))
+            linux.run(*self._etcdctl("role", "add", user))
+            linux.run(*self._etcdctl("user", "grant-role", user, user))
+            for kind in ("pairs", "history", "spares"):
+                keys = f"/hitless/{kind}/{user}/"
+                linux.run(*self._etcdctl("role", "grant-permission", user, "--prefix", "readwrite", keys))
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(add, ("root", *pairs)))
+        linux.run(*self._etcdctl("auth", "enable"))
 
     @property
     def writes(self):
@@ -137,6 +154,7 @@ class EtcdArbiter(_Arbiter):
         settings = self._settings
         command = ["etcdctl", "--endpoints", ",".join(self._local_endpoints), "--dial-timeout", "60s"]
         command += ["--cacert", settings["ca_file"], "--cert", settings["certificate_file"]]
+        command += ["--user", f"root:{self._password}"] if self._password else []
         return [*command, "--key", settings["private_key_file"], "--write-out", "json", *words]
 
     def _on_changes(self, response):

@@ -9,6 +9,7 @@ Run it on two builds in turn to compare them. It needs about 24 cores. A trial i
     faults      ten power cuts, three kills and three switchovers at rated load, with shadowing
     rated       the rated load, or two thirds of it for the baseline, which holds no more
     idle        2,000 associations and 20 messages a second
+    proxy=N     7 s of `proxy` at N thousand messages a second in all, with the threads' loads. `,cut` adds a power cut
     steady=N    the traffic of `surge` at N thousand messages a second in all, from lean peers
     struck=N    the same with shadowing, through a power cut
     crowd=N     `many-associations` with N thousand that all dial at once, and an early power cut; also with `,shadowing`
@@ -85,6 +86,11 @@ def workload_of(kind, thousands, variants):
         return shadowed(["power-off"] * 10 + ["kill"] * 3 + ["switchover"] * 3)
     if kind == "rated":
         return {"duration_s": 5, "traffic": rates(40_000 if "baseline" in variants else 60_000)}
+    if kind == "proxy":
+        workload = tomllib.loads((ROOT / "workloads/proxy.toml").read_text())
+        cut = [workload["fault"][0] | {"at_s": 5.5, "for_s": 1.5}] if "cut" in variants else []
+        traffic = rates(1000 * int(thousands)) | {"bursts": RAMP}
+        return workload | {"duration_s": 10 if cut else 7, "traffic": traffic, "fault": cut, "expect": {}}
     if kind == "idle":
         return {"duration_s": 5, "traffic": rates(20)}
     if kind == "crowd":
@@ -168,10 +174,12 @@ def play(trial, options, folder):
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
     run = (options.keep or folder) / trial
     command += ["--keep", run] if options.keep or options.table else []
-    command += ["--lean", options.real_peers, "--status", folder / "status"] if kind == "ten" else []
+    command += ["--lean", options.real_peers] if kind == "ten" else []
+    is_watched = kind in ("ten", "proxy") and "baseline" not in variants
+    command += ["--status", folder / "status"] if is_watched else []
     with open(folder / "output", "w") as output:
         drill = subprocess.Popen(list(map(str, command)), stdout=output, stderr=subprocess.STDOUT)
-    threads = watch_threads(drill, folder / "status", 1000 * int(thousands), options) if kind == "ten" else ""
+    threads = watch_threads(drill, folder / "status", 1000 * int(thousands), options) if is_watched else ""
     line = f"exit {drill.wait()} "
     judged = json.loads(report.read_text()) if report.exists() else {}
     if "by_direction" not in judged:

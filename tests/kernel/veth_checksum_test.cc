@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <poll.h>
 
+#include "host/packets/omitted_checksums.h"
 #include "host/packets/peer_socket.h"
 #include "site.h"
 #include "wire/packet.h"
@@ -19,6 +20,7 @@ class VethChecksums : public Site {
 
   PeerSocket OpenSocket(PacketRings* rings = nullptr) {
     a_.Enter();
+    for (const int host : {kB, kA}) EXPECT_TRUE(witness_.Watch(Ip(host)).ok());
     return PeerSocket::Open(Ip(kA), sctp::Transport::kIp, 0, /*senders=*/1, log_, rings).value();
   }
 
@@ -46,20 +48,18 @@ class VethChecksums : public Site {
   }
 
   // Whether each of the next packets has a valid checksum.
-  static std::vector<bool> Verdicts(size_t count, int descriptor, const auto& receive) {
+  std::vector<bool> Verdicts(size_t count, const PacketSource& bare) {
+    const PacketSource source = witness_.FillingIn(bare);
     std::vector<bool> verdicts;
-    for (pollfd watched = {descriptor, POLLIN}; verdicts.size() < count && poll(&watched, 1, 5000) == 1;) {
-      receive([&](std::span<const sctp::Datagram> datagrams) {
+    for (pollfd watched = {source.descriptor, POLLIN}; verdicts.size() < count && poll(&watched, 1, 5000) == 1;) {
+      source.read(space_, [&](std::span<const sctp::Datagram> datagrams) {
         for (const sctp::Datagram& each : datagrams) verdicts.push_back(wire::HasValidChecksum(each.packet));
       });
     }
     return verdicts;
   }
-  std::vector<bool> Verdicts(size_t count, const PeerSocket& socket, Queue queue) {
-    return Verdicts(count, socket.descriptor(queue),
-                    [&](const PacketHandler& handler) { socket.Receive(queue, space_, handler); });
-  }
 
+  OmittedChecksums witness_;
   ReceiveSpace space_;
 };
 IN_BOTH_FAMILIES(VethChecksums);
@@ -71,8 +71,8 @@ TEST_P(VethChecksums, AreFilledInOnlyIfLeftToHardware) {
   SendWithoutChecksum(wire::ChunkType::kData, 2, false);
   SendWithoutChecksum(wire::ChunkType::kData, 3, true);
   SendWithoutChecksum(wire::ChunkType::kData, 3, false);
-  EXPECT_EQ(Verdicts(3, socket, Queue::kEstablished), (std::vector{false, true, false}));
-  EXPECT_EQ(Verdicts(1, socket, Queue::kInits), std::vector{true});
+  EXPECT_EQ(Verdicts(3, socket.source(Queue::kEstablished)), (std::vector{false, true, false}));
+  EXPECT_EQ(Verdicts(1, socket.source(Queue::kInits)), std::vector{true});
 }
 
 // As when all of a peer's associations come back at once. INITs are read last.
@@ -83,8 +83,8 @@ TEST_P(VethChecksums, AreFilledInThoughThousandsWaitInAnotherQueue) {
   if (!host::SetOption(socket.sender(0), SOL_SOCKET, SO_RCVBUFFORCE, 1)) GTEST_SKIP() << "the queues are short";
   for (int burst = 0; burst < 10; ++burst) SendWithoutChecksum(wire::ChunkType::kInit, 1, true, kInits / 10);
   SendWithoutChecksum(wire::ChunkType::kData, 2, true);
-  EXPECT_EQ(Verdicts(1, socket, Queue::kEstablished), std::vector{true});
-  EXPECT_EQ(std::ranges::count(Verdicts(kInits, socket, Queue::kInits), true), kInits);
+  EXPECT_EQ(Verdicts(1, socket.source(Queue::kEstablished)), std::vector{true});
+  EXPECT_EQ(std::ranges::count(Verdicts(kInits, socket.source(Queue::kInits)), true), kInits);
 }
 
 TEST_P(VethChecksums, AreFilledInLikewiseInARing) {
@@ -92,11 +92,9 @@ TEST_P(VethChecksums, AreFilledInLikewiseInARing) {
   const auto a = StartServing(ConfigOf(Side::kA));
   const auto rings = PacketRings::Load().value();
   const PeerSocket socket = OpenSocket(rings.get());
-  const PacketSource ring = rings->source(Queue::kEstablished);
   SendWithoutChecksum(wire::ChunkType::kData, 1, true);
   SendWithoutChecksum(wire::ChunkType::kData, 2, false);
-  EXPECT_EQ(Verdicts(2, ring.descriptor, [&](const PacketHandler& handler) { ring.read(space_, handler); }),
-            (std::vector{true, false}));
+  EXPECT_EQ(Verdicts(2, rings->source(Queue::kEstablished)), (std::vector{true, false}));
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <tuple>
 
 #include "base/assert.h"
 #include "host/system/socket.h"
@@ -27,6 +26,8 @@ uint32_t AssociationOf(ByteView packet) {
   return ports;
 }
 
+bool IsOverUdp(const OutgoingPacket* packet) { return packet->datagram.route.transport == sctp::Transport::kUdp; }
+
 bool GoTheSameWay(const OutgoingPacket& a, const OutgoingPacket& b) {
   return a.datagram.route == b.datagram.route && a.mark == b.mark && a.datagram.dscp == b.datagram.dscp &&
          a.datagram.hop_limit == b.datagram.hop_limit;
@@ -34,7 +35,7 @@ bool GoTheSameWay(const OutgoingPacket& a, const OutgoingPacket& b) {
 
 size_t LengthOfGsoBatch(Packets packets) {
   const auto size_of = [&](size_t index) { return packets[index]->datagram.packet.size(); };
-  if (packets[0]->datagram.route.transport != sctp::Transport::kUdp || size_of(0) > kLargestInGsoBatch) return 1;
+  if (!IsOverUdp(packets[0]) || size_of(0) > kLargestInGsoBatch) return 1;
   size_t length = 1;
   while (length < packets.size() && size_of(length - 1) == size_of(0) && size_of(length) <= size_of(0) &&
          GoTheSameWay(*packets[length], *packets[0])) {
@@ -49,7 +50,7 @@ class MessageHeader {
   msghdr Describe(const OutgoingPacket& first, std::span<iovec> packets) {
     const sctp::Datagram& envelope = first.datagram;
     const sctp::Route& route = envelope.route;
-    destination_ = {route.remote, route.transport == sctp::Transport::kUdp ? route.remote_udp_port : uint16_t{0}};
+    destination_ = {route.remote, IsOverUdp(&first) ? route.remote_udp_port : uint16_t{0}};
     msghdr header = {.msg_name = destination_.raw(),
                      .msg_namelen = destination_.size(),
                      .msg_iov = packets.data(),
@@ -109,28 +110,25 @@ bool IsWorthReporting(const sctp::Datagram& datagram, int error) {
 
 }  // namespace
 
+// Each packet's place is one integer, whose last byte is where it was. An address counts only by its last bytes, so a
+// clash costs at most a shorter batch.
 void SortForGsoBatches(std::span<const OutgoingPacket*> packets) {
-  struct Place {
-    uint32_t association;
-    uint32_t round;
-    size_t size;
-    size_t index;
-    const OutgoingPacket* packet;
-  };
-  std::array<Place, kMaxPacketsAtOnce> places;
-  HITLESS_ASSERT(packets.size() <= places.size());
+  HITLESS_ASSERT(packets.size() <= kMaxPacketsAtOnce);
+  if (packets.size() < 2 || std::ranges::none_of(packets, IsOverUdp)) return;
+  std::array<const OutgoingPacket*, kMaxPacketsAtOnce> unsorted;
+  std::array<uint32_t, kMaxPacketsAtOnce> associations;
+  std::array<uint64_t, kMaxPacketsAtOnce> places;
+  std::ranges::copy(packets, unsorted.begin());
+  for (size_t index = 0; index < packets.size(); ++index)
+    associations[index] = AssociationOf(packets[index]->datagram.packet);
   for (size_t index = 0; index < packets.size(); ++index) {
-    const ByteView content = packets[index]->datagram.packet;
-    Place& place = places[index] = {AssociationOf(content), 0, content.size(), index, packets[index]};
-    for (size_t earlier = 0; earlier < index; ++earlier) {
-      place.round += places[earlier].association == place.association;
-    }
+    const sctp::Datagram& datagram = packets[index]->datagram;
+    const uint64_t round = std::count(associations.begin(), associations.begin() + index, associations[index]);
+    const uint64_t peer = wire::Load32(datagram.route.remote.octets, sizeof(IpAddress::octets) - sizeof(uint32_t));
+    places[index] = round << 56 | peer << 24 | (~datagram.packet.size() & UINT16_MAX) << 8 | index;
   }
-  std::sort(places.begin(), places.begin() + packets.size(), [](const Place& a, const Place& b) {
-    return std::tie(a.round, a.packet->datagram.route.remote, b.size, a.index) <
-           std::tie(b.round, b.packet->datagram.route.remote, a.size, b.index);
-  });
-  for (size_t index = 0; index < packets.size(); ++index) packets[index] = places[index].packet;
+  std::sort(places.begin(), places.begin() + packets.size());
+  for (size_t index = 0; index < packets.size(); ++index) packets[index] = unsorted[places[index] & UINT8_MAX];
 }
 
 SendOutcome SendSome(Packets packets, bool in_gso_batches, const std::function<bool()>& too_late) {

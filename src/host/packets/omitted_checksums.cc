@@ -7,6 +7,8 @@
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
 
+#include <algorithm>
+
 #include "host/system/errors.h"
 #include "host/system/socket.h"
 #include "wire/packet.h"
@@ -20,24 +22,33 @@ constexpr size_t kDigestsInGeneration = 65536;  // more than the witness's buffe
 
 size_t IpHeaderSize(Family family) { return family == Family::kIpv4 ? sizeof(iphdr) : sizeof(ip6_hdr); }
 
-// It takes only SCTP for that address, with a zero for its checksum and without options.
-bool AttachWitnessFilter(int socket, const IpAddress& local) {
+// It takes only SCTP for those addresses, with a zero for its checksum and without options.
+std::vector<sock_filter> WitnessFilter(Family family, std::span<const IpAddress> locals) {
+  const bool ipv4 = family == Family::kIpv4;
   std::vector<sock_filter> code;
-  const auto demand = [&](uint16_t size, uint32_t offset, uint32_t value) {
-    code.push_back(BPF_STMT(BPF_LD | size | BPF_ABS, offset));
-    code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 1, 0));
-    code.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
+  const auto compare = [&](uint16_t size, size_t offset, uint32_t value, size_t skip_if_equal, size_t otherwise) {
+    code.push_back(BPF_STMT(static_cast<uint16_t>(BPF_LD | size | BPF_ABS), static_cast<uint32_t>(offset)));
+    code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, static_cast<uint8_t>(skip_if_equal),
+                            static_cast<uint8_t>(otherwise)));
   };
-  const bool ipv4 = local.family() == Family::kIpv4;
-  demand(BPF_B, ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt), IPPROTO_SCTP);
-  demand(BPF_W, IpHeaderSize(local.family()) + wire::CommonHeader::kChecksumOffset, 0);
+  compare(BPF_B, ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt), IPPROTO_SCTP, 0, 2);
+  compare(BPF_W, IpHeaderSize(family) + wire::CommonHeader::kChecksumOffset, 0, 1, 0);
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
   const size_t destination = ipv4 ? offsetof(iphdr, daddr) : offsetof(ip6_hdr, ip6_dst);
-  for (size_t at = 0; at < local.bytes().size(); at += sizeof(uint32_t)) {
-    demand(BPF_W, destination + at, wire::Load32(local.bytes(), at));
+  for (const IpAddress& local : locals) {
+    const size_t words = local.bytes().size() / sizeof(uint32_t);
+    for (size_t word = 0; word < words; ++word) {
+      const size_t at = word * sizeof(uint32_t);
+      compare(BPF_W, destination + at, wire::Load32(local.bytes(), at), 0, 2 * (words - word) - 1);
+    }
+    code.push_back(BPF_STMT(BPF_RET | BPF_K, UINT32_MAX));
   }
-  code.push_back(BPF_STMT(BPF_RET | BPF_K, UINT32_MAX));
-  const sock_fprog program = {static_cast<uint16_t>(code.size()), code.data()};
-  return setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
+  return code;
+}
+
+bool NeedsWitness(const sctp::Datagram& datagram) {
+  return datagram.route.transport == sctp::Transport::kIp && wire::LacksChecksum(datagram.packet);
 }
 
 bool IsNotedAsOmitted(msghdr& message) {
@@ -54,27 +65,47 @@ size_t DigestOfPacket(ByteView packet) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<OmittedChecksums>> OmittedChecksums::Watch(const IpAddress& local) {
-  std::unique_ptr<OmittedChecksums> witness(new OmittedChecksums(local.family()));
-  witness->socket_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int socket = witness->socket_.get();
+absl::Status OmittedChecksums::Watch(const IpAddress& local) {
+  const std::lock_guard lock(mutex_);
+  auto& [locals, witness] = WitnessOf(local.family());
+  if (locals.empty()) witness = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  locals.push_back(local);
+  const int socket = witness.get();
   const sockaddr_ll everywhere = {AF_PACKET, htons(local.family() == Family::kIpv4 ? ETH_P_IP : ETH_P_IPV6)};
-  if (socket < 0 || !SetOption(socket, SOL_PACKET, PACKET_AUXDATA, 1) || !AttachWitnessFilter(socket, local) ||
+  if (socket < 0 || !SetOption(socket, SOL_PACKET, PACKET_AUXDATA, 1) ||
+      !AttachFilter(socket, WitnessFilter(local.family(), locals)) ||
       bind(socket, reinterpret_cast<const sockaddr*>(&everywhere), sizeof everywhere) != 0) {
+    locals.pop_back();
     return SystemError("open a packet socket for " + local.ToString());
   }
   SetOption(socket, SOL_SOCKET, SO_RCVBUFFORCE, kWitnessBuffer);
-  return witness;
+  return absl::OkStatus();
 }
 
-void OmittedChecksums::FillIn(std::span<uint8_t> packet) {
-  if (!wire::LacksChecksum(packet)) return;
-  const size_t digest = DigestOfPacket(packet);
+PacketSource OmittedChecksums::FillingIn(PacketSource source) {
+  source.read = [this, read = std::move(source.read)](ReceiveSpace& space, const PacketHandler& handler) {
+    return read(space, [&](std::span<const sctp::Datagram> arrived) {
+      if (std::ranges::none_of(arrived, NeedsWitness)) return handler(arrived);
+      std::vector<sctp::Datagram> datagrams(arrived.begin(), arrived.end());
+      std::vector<Bytes> copies;  // We may not write to a ring.
+      for (sctp::Datagram& datagram : datagrams) {
+        if (!NeedsWitness(datagram) || !Vouches(datagram)) continue;
+        wire::FillInChecksum(copies.emplace_back(datagram.packet.begin(), datagram.packet.end()));
+        datagram.packet = copies.back();
+      }
+      handler(datagrams);
+    });
+  };
+  return source;
+}
+
+bool OmittedChecksums::Vouches(const sctp::Datagram& datagram) {
+  const size_t digest = DigestOfPacket(datagram.packet);
   const std::lock_guard lock(mutex_);
   for (size_t reads = 0; !Take(young_, digest) && !Take(old_, digest); ++reads) {
-    if (reads == kMostReadsForOne || !ReadOne()) return;
+    if (reads == kMostReadsForOne || !ReadOne(datagram.route.local.family())) return false;
   }
-  wire::FillInChecksum(packet);
+  return true;
 }
 
 bool OmittedChecksums::Take(Digests& digests, size_t digest) {
@@ -85,16 +116,16 @@ bool OmittedChecksums::Take(Digests& digests, size_t digest) {
 }
 
 // Returns false if there was none.
-bool OmittedChecksums::ReadOne() {
+bool OmittedChecksums::ReadOne(Family family) {
   buffer_.resize(IP_MAXPACKET + sizeof(ip6_hdr));
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(tpacket_auxdata))> control;
   iovec content = {buffer_.data(), buffer_.size()};
   msghdr message = {nullptr, 0, &content, 1, control.data(), control.size()};
-  const ssize_t size = recvmsg(socket_.get(), &message, 0);
+  const ssize_t size = recvmsg(WitnessOf(family).socket.get(), &message, 0);
   if (size < 0) return false;
   if (!IsNotedAsOmitted(message)) return true;
   if (young_.size() == kDigestsInGeneration) old_ = std::exchange(young_, {});
-  ++young_[DigestOfPacket(ByteView(buffer_).first(size).subspan(IpHeaderSize(family_)))];
+  ++young_[DigestOfPacket(ByteView(buffer_).first(size).subspan(IpHeaderSize(family)))];
   return true;
 }
 

@@ -1,13 +1,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/status/statusor.h>
+#include <absl/status/status.h>
 
 #include <mutex>
 
-#include "base/address.h"
-#include "base/bytes.h"
-#include "host/system/file_descriptor.h"
+#include "host/packets/packet_source.h"
 
 namespace hitless::host {
 
@@ -17,22 +15,24 @@ namespace hitless::host {
 // This one is only a witness, so that the host's firewall still decides which packets arrive.
 class OmittedChecksums {
  public:
-  static absl::StatusOr<std::unique_ptr<OmittedChecksums>> Watch(const IpAddress& local);
-
-  // Fills in the checksum if the kernel has vouched for these very bytes. Any thread may call it.
-  void FillIn(std::span<uint8_t> packet);
+  absl::Status Watch(const IpAddress& local);
+  // The same source, but with each checksum filled in if the kernel has vouched for those very bytes.
+  PacketSource FillingIn(PacketSource source);
 
  private:
   using Digests = absl::flat_hash_map<size_t, uint32_t>;  // and how many packets have each
-
-  explicit OmittedChecksums(Family family) : family_(family) {}
+  struct Witness {
+    std::vector<IpAddress> locals;
+    FileDescriptor socket;
+  };
 
   static bool Take(Digests& digests, size_t digest);
-  bool ReadOne();
+  Witness& WitnessOf(Family family) { return witnesses_[family == Family::kIpv4]; }
+  bool Vouches(const sctp::Datagram& datagram);
+  bool ReadOne(Family family);
 
-  const Family family_;
-  FileDescriptor socket_;
-  std::mutex mutex_;
+  std::mutex mutex_;                  // Any thread may read a source.
+  std::array<Witness, 2> witnesses_;  // Each packet that the host receives passes the filter of its family's.
   Bytes buffer_;
   // Of packets that the raw sockets have yet to deliver. Some they never will, so the old ones are forgotten.
   Digests young_;

@@ -13,10 +13,10 @@
 #include <bpf/bpf_helpers.h>
 
 #include "ring_entry.h"
+#include "sorting_rules.h"
 
 enum { kLeaveInSocket = -1, kTaken = 0 };
-// RFC 9260, 3.1 and 3.2
-enum { kCommonHeader = 12, kMostPadding = 3, kInit = 1, kHeartbeat = 4, kHeartbeatAck = 5, kCookieEcho = 10 };
+enum { kCommonHeader = 12 };  // RFC 9260, 3.1
 
 // Without CAP_PERFMON, Linux 6.1 lets a helper write only whole words of eight bytes to the stack.
 struct __attribute__((aligned(8))) FirstChunk {
@@ -79,17 +79,27 @@ static __always_inline void NoteAddress(struct __sk_buff* packet, __u32 ipv4_at,
   }
 }
 
+// With an early return the compiler would index the table at run time, which needs CAP_PERFMON.
+static __always_inline int QueueOf(__u8 first_chunk, bool is_alone) {
+  int queue = kQueueOfTheRest;
+#pragma unroll
+  for (size_t index = 0; index < sizeof kSortingRules / sizeof *kSortingRules; ++index) {
+    const struct SortingRule rule = kSortingRules[index];
+    if (first_chunk == rule.first_chunk && (is_alone || !rule.only_if_alone)) queue = rule.queue;
+  }
+  return queue;
+}
+
 // The SCTP packet begins at `offset`.
 static __always_inline int Sort(struct __sk_buff* packet, __u32 offset, bool over_udp, __u16 remote_udp_port) {
   struct FirstChunk first = {};
   if (bpf_skb_load_bytes(packet, offset + kCommonHeader - sizeof(__u32), &first, sizeof first) != 0) return kTaken;
-  if (first.type == kInit) return kLeaveInSocket;
-
   const __u32 size = packet->len - offset;
-  const bool is_alone = size <= kCommonHeader + bpf_ntohs(first.length) + kMostPadding;
+  const int queue = QueueOf(first.type, size <= bpf_ntohs(first.length) + kMostBesideLoneChunk);
+  if (queue == kQueueOfInits) return kLeaveInSocket;
   void* ring = &established;
-  if (first.type == kCookieEcho) ring = &cookies;
-  if ((first.type == kHeartbeat || first.type == kHeartbeatAck) && is_alone) ring = &heartbeats;
+  if (queue == kQueueOfCookies) ring = &cookies;
+  if (queue == kQueueOfHeartbeats) ring = &heartbeats;
 
   struct RingEntry* const entry = Copy(ring, packet, offset, size);
   if (!entry) return kTaken;

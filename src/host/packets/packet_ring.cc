@@ -28,8 +28,8 @@ IpAddress AddressIn(const __u32 (&words)[4]) { return {std::bit_cast<decltype(Ip
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<PacketRing>> PacketRing::Map(int descriptor, size_t size, PacketRings& rings) {
-  std::unique_ptr<PacketRing> ring(new PacketRing(descriptor, size, rings));
+absl::StatusOr<std::unique_ptr<PacketRing>> PacketRing::Map(int descriptor, size_t size) {
+  std::unique_ptr<PacketRing> ring(new PacketRing(descriptor, size));
   void* const ours = mmap(nullptr, PageSize(), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   if (ours == MAP_FAILED) return SystemError("map a packet ring");
   ring->read_position_ = static_cast<uint64_t*>(ours);
@@ -46,11 +46,12 @@ PacketRing::~PacketRing() {
 }
 
 PacketSource PacketRing::source() {
-  return {descriptor_, std::bind_front(&PacketRing::Read, this), [this] { return Now() - latest_arrival_; }};
+  return {descriptor_, [this](ReceiveSpace&, const PacketHandler& handler) { return Read(handler); },
+          [this] { return Now() - latest_arrival_; }};
 }
 
 // The layout is that of the kernel's Documentation/bpf/ringbuf.rst. libbpf would hand over one entry at a time.
-size_t PacketRing::Read(ReceiveSpace& space, const PacketHandler& handler) {
+size_t PacketRing::Read(const PacketHandler& handler) {
   uint8_t* const entries = reinterpret_cast<uint8_t*>(write_position_) + PageSize();
   const uint64_t end = std::atomic_ref(*write_position_).load(std::memory_order_acquire);
   uint64_t position = std::atomic_ref(*read_position_).load(std::memory_order_relaxed);
@@ -70,11 +71,6 @@ size_t PacketRing::Read(ReceiveSpace& space, const PacketHandler& handler) {
     const sctp::Route route{AddressIn(entry->local), AddressIn(entry->remote), entry->remote_udp_port,
                             entry->over_udp ? sctp::Transport::kUdp : sctp::Transport::kIp};
     datagrams[count] = {route, {reinterpret_cast<const uint8_t*>(entry + 1), entry->size}};
-    if (!entry->over_udp && wire::LacksChecksum(datagrams[count].packet)) {
-      const std::span<uint8_t> copy = space.Keep(count, datagrams[count].packet);  // We may not write to the ring.
-      rings_.FillInChecksum(route.local, copy);
-      datagrams[count].packet = copy;
-    }
   }
   if (!entry) return 0;
   latest_arrival_ = Instant(Duration(entry->arrived_at)) + clock_offset_;
@@ -92,7 +88,7 @@ absl::StatusOr<std::unique_ptr<PacketRings>> PacketRings::Load() {
   for (const auto& [queue, name] :
        {std::pair{kCookies, "cookies"}, {kHeartbeats, "heartbeats"}, {kEstablished, "established"}}) {
     const bpf_map* const map = bpf_object__find_map_by_name(rings->object_.get(), name);
-    auto ring = PacketRing::Map(bpf_map__fd(map), bpf_map__max_entries(map), *rings);
+    auto ring = PacketRing::Map(bpf_map__fd(map), bpf_map__max_entries(map));
     if (!ring.ok()) return ring.status();
     rings->rings_[static_cast<size_t>(queue)] = *std::move(ring);
   }
@@ -104,16 +100,6 @@ absl::Status PacketRings::Serve(int socket, sctp::Transport transport) const {
   const int program = bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name));
   return SetOption(socket, SOL_SOCKET, SO_ATTACH_BPF, program) ? absl::OkStatus()
                                                                : SystemError("attach the packet rings to a socket");
-}
-
-void PacketRings::AddWitness(const IpAddress& local, std::shared_ptr<OmittedChecksums> witness) {
-  const std::lock_guard lock(mutex_);
-  witnesses_[local] = std::move(witness);
-}
-
-void PacketRings::FillInChecksum(const IpAddress& local, std::span<uint8_t> packet) {
-  const std::lock_guard lock(mutex_);
-  if (const auto found = witnesses_.find(local); found != witnesses_.end()) found->second->FillIn(packet);
 }
 
 }  // namespace hitless::host

@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "host/packets/omitted_checksums.h"
 #include "host/packets/packet_source.h"
 #include "host/system/clock.h"
 
@@ -12,25 +11,22 @@ struct bpf_object;
 
 namespace hitless::host {
 
-class PacketRings;
-
 // The kernel's end of one ring is packet_ring.bpf.c. This end reads it with no system call.
 class PacketRing {
  public:
-  static absl::StatusOr<std::unique_ptr<PacketRing>> Map(int descriptor, size_t size, PacketRings& rings);
+  static absl::StatusOr<std::unique_ptr<PacketRing>> Map(int descriptor, size_t size);
   PacketRing(const PacketRing&) = delete;
   ~PacketRing();
 
   PacketSource source();
 
  private:
-  PacketRing(int descriptor, size_t size, PacketRings& rings) : descriptor_(descriptor), size_(size), rings_(rings) {}
+  PacketRing(int descriptor, size_t size) : descriptor_(descriptor), size_(size) {}
 
-  size_t Read(ReceiveSpace& space, const PacketHandler& handler);
+  size_t Read(const PacketHandler& handler);
 
   const int descriptor_;
   const size_t size_;
-  PacketRings& rings_;
   const Duration clock_offset_ = MonotonicClockOffset();
   uint64_t* read_position_ = nullptr;
   uint64_t* write_position_ = nullptr;  // A page after it come the entries.
@@ -45,15 +41,11 @@ class PacketRings {
 
   // From now on the socket itself gets only INITs.
   absl::Status Serve(int socket, sctp::Transport transport) const;
-  void AddWitness(const IpAddress& local, std::shared_ptr<OmittedChecksums> witness);
-  void FillInChecksum(const IpAddress& local, std::span<uint8_t> packet);
   PacketSource source(PacketQueue queue) const { return rings_.at(static_cast<size_t>(queue))->source(); }
 
  private:
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_{nullptr, nullptr};
   std::array<std::unique_ptr<PacketRing>, kPacketQueues.size()> rings_;
-  std::mutex mutex_;  // A reload may add a witness while another thread reads a ring.
-  absl::flat_hash_map<IpAddress, std::shared_ptr<OmittedChecksums>> witnesses_;
 };
 
 }  // namespace hitless::host

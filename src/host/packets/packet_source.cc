@@ -1,7 +1,5 @@
 #include "host/packets/packet_source.h"
 
-#include <cstring>
-
 namespace hitless::host {
 namespace {
 
@@ -22,12 +20,6 @@ size_t ReceiveSpace::Fill(int socket) {
   const auto filled = static_cast<size_t>(std::max(0, recvmmsg(socket, messages_.data(), kSlots, 0, nullptr)));
   for (size_t i = 0; i < filled; ++i) messages_[i].msg_hdr.msg_namelen = sizeof(SocketAddress);
   return filled;
-}
-
-std::span<uint8_t> ReceiveSpace::Keep(size_t slot, ByteView packet) {
-  messages_[slot].msg_len = std::min(packet.size(), kSlotSize);
-  std::memcpy(slots_[slot].iov_base, packet.data(), messages_[slot].msg_len);
-  return content(slot);
 }
 
 }  // namespace hitless::host

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/time.h"
+#include "host/packets/sorting_rules.h"
 #include "host/system/socket.h"
 #include "sctp/types/datagram.h"
 
@@ -10,10 +11,12 @@ namespace hitless::host {
 
 using PacketHandler = std::function<void(std::span<const sctp::Datagram>)>;
 
-// The kernel sorts the peers' packets into these. INITs and COOKIE ECHOs so survive an avalanche of peers that all
-// connect at once, and a flood of them crowds out no live association. Lone HEARTBEATs and their answers have a queue
-// too, so that they need not wake anybody.
-enum class PacketQueue { kInits, kCookies, kHeartbeats, kEstablished };
+enum class PacketQueue {
+  kInits = kQueueOfInits,
+  kCookies = kQueueOfCookies,
+  kHeartbeats = kQueueOfHeartbeats,
+  kEstablished = kQueueOfTheRest,
+};
 inline constexpr std::array kPacketQueues = {PacketQueue::kInits, PacketQueue::kCookies, PacketQueue::kHeartbeats,
                                              PacketQueue::kEstablished};
 
@@ -24,11 +27,10 @@ class ReceiveSpace {
 
   ReceiveSpace();
 
-  // These return how many slots were filled, and the copy.
+  // Returns how many slots were filled.
   size_t Fill(int socket);
-  std::span<uint8_t> Keep(size_t slot, ByteView packet);
 
-  std::span<uint8_t> content(size_t slot) {
+  ByteView content(size_t slot) const {
     return {static_cast<uint8_t*>(slots_[slot].iov_base), messages_[slot].msg_len};
   }
   const SocketAddress& sender(size_t slot) const { return senders_[slot]; }

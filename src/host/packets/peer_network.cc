@@ -81,6 +81,9 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
   if (Find(local, transport)) return absl::OkStatus();
   auto socket = PeerSocket::Open(local, transport, udp_port, sender_.queue_count(), log_, rings_.get(), vrf);
   if (!socket.ok()) return socket.status();
+  if (transport == sctp::Transport::kIp) {
+    if (absl::Status status = omitted_checksums_.Watch(local); !status.ok()) return status;
+  }
   const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
   for (const PacketQueue queue : opened.queues()) {
     const bool has_errors = queue == PacketQueue::kInits && transport == sctp::Transport::kIp;
@@ -90,6 +93,7 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
 }
 
 void PeerNetwork::ReadFrom(PacketSource source, PacketQueue queue, const PeerSocket* with_errors) {
+  source = omitted_checksums_.FillingIn(std::move(source));
   if (queue == PacketQueue::kInits || queue == PacketQueue::kCookies) {
     handshake_watches_.emplace_back(loop_, source.descriptor, Urgency::kLoad,
                                     std::bind_front(&PeerNetwork::ReceiveHandshakes, this, source, queue, with_errors));

@@ -6,6 +6,7 @@
 #include "host/kernel/config.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/intake.h"
+#include "host/packets/omitted_checksums.h"
 #include "host/packets/packet_sender.h"
 #include "host/packets/peer_socket.h"
 #include "host/packets/uplink.h"
@@ -73,6 +74,7 @@ class PeerNetwork {
   std::vector<Uplink> uplinks_;  // These two only on a routed site with adoption.
   std::vector<IpNetwork> mates_addresses_;
   std::unique_ptr<PacketRings> rings_;  // null without the privilege
+  OmittedChecksums omitted_checksums_;
   std::vector<std::unique_ptr<Intake>> intakes_;
   std::vector<Intake*> heartbeat_intakes_;
   node::Pace pace_;

@@ -43,38 +43,30 @@ bool PrepareToSend(int socket, Family family) {
 
 using Verdicts = std::array<uint32_t, kPacketQueues.size()>;  // by the queue that a packet belongs in
 
-// Attaches a classic BPF program, which needs no privilege, that looks at the type of the packet's first chunk.
-bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts) {
-  const sock_filter ip_header_size = BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0), zero = BPF_STMT(BPF_LDX | BPF_IMM, 0);
-  const auto if_type = [](wire::ChunkType type, uint8_t skip, uint8_t otherwise = 0) -> sock_filter {
-    return BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(type), skip, otherwise);
-  };
-  const auto choose = [&](PacketQueue queue) -> sock_filter {
-    return BPF_STMT(BPF_RET | BPF_K, verdicts[static_cast<size_t>(queue)]);
-  };
-  using enum PacketQueue;
-  constexpr uint32_t kLengthAt = wire::CommonHeader::kSize + 2, kMostPadding = 3;
-  auto code = std::to_array<sock_filter>({
-      has_ip_header ? ip_header_size : zero,
-      BPF_STMT(BPF_LD | BPF_B | BPF_IND, wire::CommonHeader::kSize),
-      if_type(wire::ChunkType::kInit, 11),
-      if_type(wire::ChunkType::kCookieEcho, 11),
-      if_type(wire::ChunkType::kHeartbeat, 1),
-      if_type(wire::ChunkType::kHeartbeatAck, 0, 7),
-      // Whether the packet is longer than that chunk.
+// A classic BPF program, which needs no privilege. X holds the greatest length of a packet whose first chunk is alone.
+std::vector<sock_filter> Sorter(bool has_ip_header, Verdicts verdicts) {
+  constexpr uint32_t kTypeAt = wire::CommonHeader::kSize, kLengthAt = kTypeAt + 2;
+  std::vector<sock_filter> code = {
+      BPF_STMT(static_cast<uint16_t>(BPF_LDX | (has_ip_header ? BPF_B | BPF_MSH : BPF_IMM)), 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_IND, kTypeAt),
+      BPF_STMT(BPF_ST, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_IND, kLengthAt),
       BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, wire::CommonHeader::kSize + kMostPadding),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, kMostBesideLoneChunk),
       BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      BPF_STMT(BPF_LD | BPF_LEN, 0),
-      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_X, 0, 1, 0),
-      choose(kHeartbeats),
-      choose(kEstablished),
-      choose(kInits),
-      choose(kCookies),
-  });
-  const sock_fprog program = {code.size(), code.data()};
-  return setsockopt(socket, SOL_SOCKET, option, &program, sizeof program) == 0;
+  };
+  for (const SortingRule& rule : kSortingRules) {
+    code.insert(code.end(),
+                {BPF_STMT(BPF_LD | BPF_MEM, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, rule.first_chunk, 0, 3),
+                 BPF_STMT(BPF_LD | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_X, 0, rule.only_if_alone, 0),
+                 BPF_STMT(BPF_RET | BPF_K, verdicts[rule.queue])});
+  }
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, verdicts[kQueueOfTheRest]));
+  return code;
+}
+
+bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts) {
+  return AttachFilter(socket, Sorter(has_ip_header, verdicts), option);
 }
 
 // IPv6 calls it a parameter problem (RFC 4443, 3.4).
@@ -91,7 +83,7 @@ bool IsProtocolUnreachable(msghdr& message) {
 }
 
 // A raw IPv4 socket delivers the IP header too (RFC 791, 3.1).
-std::span<uint8_t> AfterIpv4Header(std::span<uint8_t> packet) {
+ByteView AfterIpv4Header(ByteView packet) {
   return packet.empty() ? packet : packet.subspan(std::min<size_t>(packet.size(), (packet[0] & 0x0f) * 4));
 }
 
@@ -107,7 +99,7 @@ Duration AgeOfLatestIn(int socket) {
 }  // namespace
 
 absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
-                                            unsigned senders, EventLog& log, PacketRings* rings, int vrf) {
+                                            unsigned senders, EventLog& log, const PacketRings* rings, int vrf) {
   PeerSocket socket(local, transport, udp_port);
   socket.vrf_ = vrf;
   socket.queues_ = std::span(kPacketQueues).first(rings ? 1 : kPacketQueues.size());
@@ -115,7 +107,6 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   for (const PacketQueue queue : socket.queues_) {
     if (status.ok()) status = socket.Bind(queue);
   }
-  if (status.ok() && transport == sctp::Transport::kIp) status = socket.WatchChecksums(rings);
   while (status.ok() && socket.senders_.size() < senders) status = socket.AddSender();
   if (status.ok()) status = socket.Sort(rings);  // A port takes a sorter only once it is shared.
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
@@ -200,14 +191,6 @@ absl::Status PeerSocket::HeedIcmp() {
   return asks ? absl::OkStatus() : SystemError("ask for the ICMP errors of " + local_.ToString());
 }
 
-absl::Status PeerSocket::WatchChecksums(PacketRings* rings) {
-  auto witness = OmittedChecksums::Watch(local_);
-  if (!witness.ok()) return witness.status();
-  omitted_checksums_ = *std::move(witness);
-  if (rings) rings->AddWitness(local_, omitted_checksums_);
-  return absl::OkStatus();
-}
-
 void PeerSocket::ReceiveErrors(const std::function<void(const sctp::Datagram&)>& on_protocol_unreachable) const {
   for (size_t count = 0; count < ReceiveSpace::kSlots; ++count) {
     std::array<uint8_t, 64> quoted;
@@ -237,11 +220,9 @@ size_t PeerSocket::Receive(PacketQueue queue, ReceiveSpace& space, const PacketH
   return filled;
 }
 
-sctp::Datagram PeerSocket::Unwrap(const SocketAddress& sender, std::span<uint8_t> content) const {
+sctp::Datagram PeerSocket::Unwrap(const SocketAddress& sender, ByteView content) const {
   const uint16_t port = transport_ == sctp::Transport::kUdp ? sender.port() : 0;
-  const std::span<uint8_t> packet = has_ip_header() ? AfterIpv4Header(content) : content;
-  if (omitted_checksums_) omitted_checksums_->FillIn(packet);
-  return {{local_, sender.address(), port, transport_}, packet};
+  return {{local_, sender.address(), port, transport_}, has_ip_header() ? AfterIpv4Header(content) : content};
 }
 
 }  // namespace hitless::host

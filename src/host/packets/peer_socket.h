@@ -14,7 +14,8 @@ namespace hitless::host {
 class PeerSocket {
  public:
   static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
-                                         unsigned senders, EventLog& log, PacketRings* rings = nullptr, int vrf = 0);
+                                         unsigned senders, EventLog& log, const PacketRings* rings = nullptr,
+                                         int vrf = 0);
 
   // Those for which it has sockets.
   std::span<const PacketQueue> queues() const { return queues_; }
@@ -49,15 +50,13 @@ class PeerSocket {
   absl::Status Sort(const PacketRings* rings);
   absl::Status AddSender();
   absl::Status HeedIcmp();
-  absl::Status WatchChecksums(PacketRings* rings);
-  sctp::Datagram Unwrap(const SocketAddress& sender, std::span<uint8_t> content) const;
+  sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
   bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
 
   std::array<FileDescriptor, kPacketQueues.size()> sockets_;  // by PacketQueue
   std::span<const PacketQueue> queues_;
   std::vector<FileDescriptor> senders_;
   FileDescriptor fragment_sender_;
-  std::shared_ptr<OmittedChecksums> omitted_checksums_;  // only directly over IP
   IpAddress local_;
   sctp::Transport transport_;
   uint16_t udp_port_;

@@ -33,6 +33,11 @@ bool SetOption(int socket, int level, int option, int value) {
   return setsockopt(socket, level, option, &value, sizeof value) == 0;
 }
 
+bool AttachFilter(int socket, std::vector<sock_filter> code, int option) {
+  const sock_fprog program = {static_cast<uint16_t>(code.size()), code.data()};
+  return setsockopt(socket, SOL_SOCKET, option, &program, sizeof program) == 0;
+}
+
 void ClearError(int socket) {
   int error = 0;
   socklen_t size = sizeof error;

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <linux/filter.h>
 #include <netinet/in.h>
 
 #include <cstring>
+#include <vector>
 
 #include "base/address.h"
 #include "host/system/file_descriptor.h"
@@ -38,6 +40,8 @@ class SocketAddress {
 };
 
 bool SetOption(int socket, int level, int option, int value);
+// A classic BPF program.
+bool AttachFilter(int socket, std::vector<sock_filter> code, int option = SO_ATTACH_FILTER);
 // Forgets the pending error, if there is one. Until then the socket counts as ready.
 void ClearError(int socket);
 // For whichever family the socket is of (RFC 2474).

@@ -93,6 +93,58 @@ TEST_F(ConnectionTracking, FirstAnswerMayBeBundledWithThePeersOwnHeartbeat) {
   EXPECT_EQ(peer.LastPacketWith(kHeartbeat).route, peer.route);
 }
 
+// A crowd has dialled the machine that fails, and its successor adopts that address.
+class Announcements : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  static constexpr uint16_t kCrowd = 200;
+
+  Announcements() {
+    gateway.config.listeners[0].transport = Transport::kIp;
+    for (uint16_t port = 1; port <= kCrowd; ++port) {
+      ScriptedPeer& each = crowd.emplace_back(gateway);
+      each.route.transport = Transport::kIp;
+      each.route.remote_udp_port = 0;
+      each.port = port;
+      if (each.Connect().value % kCrowd == kCrowd - 1) heard = &each;
+      each.Take();
+    }
+    silent = heard == &crowd.front() ? &crowd.back() : &crowd.front();
+    gateway.HandOver();
+    gateway.engine().SetHoldsMatesAddress(gateway.now(), true);
+  }
+
+  void Run(Duration lateness, Duration duration) {
+    for (const Instant end = gateway.now() + duration; gateway.now() < end; gateway.Advance(1ms))
+      gateway.engine().OnLateness(gateway.now(), lateness);
+  }
+  bool HasAnnounced(const ScriptedPeer& to) const {
+    return std::ranges::any_of(gateway.sent, [&](const SentPacket& packet) {
+      return packet.route.local == kSideA && wire::SeemsToBeginWith(kHeartbeat, packet.bytes) &&
+             wire::CommonHeader::Read(packet.bytes).destination_port == to.port;
+    });
+  }
+
+  std::deque<ScriptedPeer> crowd;
+  ScriptedPeer* heard = nullptr;  // It has the last turn.
+  ScriptedPeer* silent = nullptr;
+};
+
+TEST_F(Announcements, TakeTurnsOnlyWhereDataHasComeIn) {
+  heard->Send(heard->Data(1, "let in"));
+  Run(0ms, 15ms);
+  EXPECT_FALSE(HasAnnounced(*heard));
+  EXPECT_TRUE(HasAnnounced(*silent));
+  Run(0ms, 2s);
+  EXPECT_TRUE(HasAnnounced(*heard));
+}
+
+TEST_F(Announcements, WaitForABacklogButNotForLong) {
+  Run(50ms, 190ms);
+  EXPECT_FALSE(HasAnnounced(*silent));
+  Run(50ms, 15ms);
+  EXPECT_TRUE(HasAnnounced(*silent));
+}
+
 // Fails with: the tracker has kept the predecessor's tag
 TEST_F(ConnectionTracking, KnownBugSecondPathWorksAfterAPredecessorOfOneRoundTrip) {
   Reopen(/*round_trips=*/1);

@@ -27,22 +27,36 @@ bool Heartbeats::IsInDoubt(const Path& path) const {
 bool Heartbeats::HasMovedUnannounced(const Path& path) const {
   return !paths_.IsOwn(path) && paths_.IsUsable(path) && HasWorked(tcb_, path) &&
          path.heartbeat_sent_at < context_.common.mates_address_moved_at &&
-         tcb_.id < context_.common.first_id_since_move && (path.errors > 1 || !AnnouncementWaits());
+         tcb_.id < context_.common.first_id_since_move;
 }
 
-// They would be half of the packets of a takeover. Over UDP the tracking sees no association, so a crowd takes turns.
-bool Heartbeats::AnnouncementWaits() const {
+// Over UDP the tracking sees no association. And DATA that has come in at the new place shows that nothing is dropped.
+bool Heartbeats::MayBeShutOut(const Path& path) const {
+  using enum Path::Entrance;
+  return tcb_.identity.transport == Transport::kIp &&
+         path.let_in_by != (context_.common.mate_serves_since == kNever ? kThisMachine : kMate);
+}
+
+// They and their answers would be a third of the packets of a takeover. So a crowd takes turns where nothing hangs on
+// them, and otherwise a node that is behind first lets the peers' DATA show that. See journal/fewer-packets.md.
+Instant Heartbeats::AnnouncementAt(const Path& path) const {
   constexpr uint64_t kInOneTurn = 128;
   constexpr Duration kBetweenTurns = 25ms;
-  if (context_.YieldsToBacklog()) return true;
-  const auto turn = static_cast<int>(tcb_.id.value % context_.store.table().size() / kInOneTurn);
-  return tcb_.identity.transport == Transport::kUdp &&
-         context_.now < context_.common.mates_address_moved_at + turn * kBetweenTurns;
+  constexpr Duration kLongestForBacklog = 200ms;
+  const Instant moved_at = context_.common.mates_address_moved_at;
+  if (MayBeShutOut(path)) return context_.common.lateness.is_behind() ? moved_at + kLongestForBacklog : moved_at;
+  return moved_at + static_cast<int>(tcb_.id.value % context_.store.table().size() / kInOneTurn) * kBetweenTurns;
+}
+
+bool Heartbeats::IsAnnouncementDue(const Path& path) const {
+  return HasMovedUnannounced(path) &&
+         (path.errors > 1 || (!context_.YieldsToBacklog() && AnnouncementAt(path) <= context_.now));
 }
 
 bool Heartbeats::HasQuestionsForMate() const {
   return absl::c_any_of(paths_.all(), [&](const Path& path) {
-    return HasMovedUnannounced(path) || (paths_.IsUsable(path) && paths_.StateOf(path) != PathState::kActive);
+    return IsAnnouncementDue(path) || (HasMovedUnannounced(path) && MayBeShutOut(path)) ||
+           (paths_.IsUsable(path) && paths_.StateOf(path) != PathState::kActive);
   });
 }
 
@@ -62,7 +76,7 @@ bool Heartbeats::IsDue(Path& path) {
   const bool its_turn = path.heartbeat_at <= context_.now;
   if (its_turn || path.heartbeat_at == kNever) PlanNext(path);
   if (its_turn && path.other_losses > 0) --path.other_losses;
-  if (HasMovedUnannounced(path)) return true;
+  if (IsAnnouncementDue(path)) return true;
   if (!its_turn && path.suspicion == kNone && path.errors == 0 && HasWorked(tcb_, path)) return false;
   const Path::Suspicion suspicion = path.suspicion;
   // A packet has come by this path, so its address is no mere claim.
@@ -108,6 +122,7 @@ void Heartbeats::Send(Bundler& bundler, Path& path) {
   PlanNext(path);
   const RetransmissionTimeout& rto = paths_.DestinationOf(path).rto;
   path.heartbeat_sent_at = context_.now;
+  path.let_in_by = Path::Entrance::kNone;
   path.heartbeat_lost_at =
       std::min(path.heartbeat_lost_at, context_.now + std::max(rto.value(), rto.After(path.errors)));
   if (path.doubted()) path.suspicion = Path::Suspicion::kAsked;
@@ -115,8 +130,11 @@ void Heartbeats::Send(Bundler& bundler, Path& path) {
 
 Instant Heartbeats::deadline() const {
   Instant deadline = trials_from_ > context_.now ? trials_from_ : kNever;
-  for (const Path& path : paths_.all())
+  for (const Path& path : paths_.all()) {
     deadline = std::min({deadline, path.heartbeat_at, context_.common.lateness.Extend(path.heartbeat_lost_at)});
+    if (HasMovedUnannounced(path) && MayBeShutOut(path) && AnnouncementAt(path) > context_.now)
+      deadline = std::min(deadline, AnnouncementAt(path));
+  }
   return deadline;
 }
 

@@ -35,7 +35,9 @@ class Heartbeats {
   bool MayProbe(const Path& path) const;
   bool IsInDoubt(const Path& path) const;
   bool HasMovedUnannounced(const Path& path) const;
-  bool AnnouncementWaits() const;
+  bool MayBeShutOut(const Path& path) const;
+  Instant AnnouncementAt(const Path& path) const;
+  bool IsAnnouncementDue(const Path& path) const;
   bool IsDue(Path& path);
   void PlanNext(Path& path);
   void Send(Bundler& bundler, Path& path);

@@ -34,6 +34,8 @@ struct Path : PathEnds {
     kAsked,        // it was doubted, and its heartbeat is on the way
   };
 
+  enum class Entrance : uint8_t { kNone, kThisMachine, kMate };
+
   static constexpr uint8_t kMostOtherLosses = 2;
 
   bool doubted() const { return suspicion >= Suspicion::kDoubted; }
@@ -45,6 +47,7 @@ struct Path : PathEnds {
   bool lost_a_heartbeat : 1 = false;  // since one was last answered; its errors may otherwise be only of DATA
   uint8_t other_losses : 2 = 0;       // than of heartbeats, in a row. Each regular heartbeat forgives one.
   uint16_t errors = 0;
+  Entrance let_in_by = Entrance::kNone;  // where its DATA has begun to arrive, since its last heartbeat
   Instant answered_at = kLongAgo;
   Instant heartbeat_at = kNever;  // when the next regular one is considered; kNever until it has been planned
   Instant heartbeat_sent_at = kLongAgo;

@@ -16,6 +16,8 @@ void ReplyPath::OnData(Paths& paths, const Incoming& incoming, bool duplicate, I
   if (ends != came_ || incoming.through_mate() != came_through_mate_) {
     // The peer may have given up on the old way, or found the new one working again.
     for (Path& path : paths.all()) {
+      if (ends.AreOf(path) && !incoming.may_be_a_copy())
+        path.let_in_by = incoming.through_mate() ? Path::Entrance::kMate : Path::Entrance::kThisMachine;
       if (is_our_doing && path.errors == 0) continue;
       if (came_.AreOf(path) || (ends.AreOf(path) && path.errors > 0)) paths.Suspect(path, kWorthAsking);
     }

@@ -30,7 +30,7 @@ struct Pace {
   bool offloads_receiving = false;  // Other threads read the peers' packets.
   bool heavy = false;               // The host batches what it can, though a light load would gain nothing by it.
   Duration linger{};                // An association's output waits so long, to share packets.
-  Duration extra_sack_delay{};      // A routine SACK waits so much longer than usual.
+  Duration extra_sack_delay{};      // A routine SACK waits so much longer than usual, and does not linger.
   Requests requests = Requests::kAll;
   size_t request_ration = SIZE_MAX;  // The most bytes in one of those reads now and then.
   bool congested = false;            // A peer that causes more than its share of work is held to it.

@@ -152,16 +152,16 @@ void Policy::Batch() {
   pace_.wait_for_company = pace_.heavy ? 0ms : 4ms;
 
   // The further behind the node falls, the faster it gets. With a commit, the wait must stay under a timeout of 100 ms.
-  constexpr Duration kLongestRoutineWait = 25ms;
+  constexpr Duration kUsualLinger = 3500us;
   const double commit_ms =
       std::max(commit_.link_fill * Milliseconds(LinkGauge::kShortestPeriod), Milliseconds(commit_.wal_wait));
   const double longest_ms = std::clamp(60 - commit_ms, 25.0, 45.0);
-  pace_.linger =
-      std::max(OfMilliseconds(std::min(1.5 * (input_wait_ms_ - 10), longest_ms)), GrowWithRate(kHeavyRate, 3500us));
+  pace_.linger = std::max(OfMilliseconds(std::min(1.5 * (input_wait_ms_ - 10), longest_ms)),
+                          GrowWithRate(kHeavyRate, kUsualLinger));
   regulator_.SetLinger(pace_.linger);
-  // A SACK lingers too, and the peer waits for the sum.
-  pace_.extra_sack_delay =
-      std::clamp<Duration>(kLongestRoutineWait - pace_.linger, 0s, GrowWithRate(2 * kHeavyRate, 15ms));
+  // A SACK's wait delays no message, so at the highest rates it begins with the longest (journal/fewer-packets.md).
+  const Duration affordable = GrowWithRate(2 * kHeavyRate, OfMilliseconds(longest_ms)) - AnswersWait();
+  pace_.extra_sack_delay = std::max<Duration>({affordable, pace_.linger - kUsualLinger, 0s});
 }
 
 void Policy::HoldBack() {

@@ -88,14 +88,20 @@ TEST_F(Load, ABurstIsReadByOtherThreadsAtOnceButOnlyALastingRateMakesOutputLinge
   EXPECT_EQ(pace_.linger, 0s);
 }
 
-TEST_F(Load, SacksWaitLongerOnlyAtTheHighestRatesAndNotOnTopOfALongLinger) {
+TEST_F(Load, SacksWaitLongerAtTheHighestRatesButLessByWhatTheirPacketsHaveWaited) {
   Run(1s, 170);
   EXPECT_EQ(pace_.extra_sack_delay, 0s);
   Run(1s, 300);
-  EXPECT_EQ(pace_.extra_sack_delay, 15ms);
-  host_.requests_wait = 1s;
+  EXPECT_EQ(pace_.extra_sack_delay, 45ms);
+  host_.packets_wait = 8ms;
   Run(100ms, 300);
-  EXPECT_EQ(pace_.extra_sack_delay, 0s);
+  EXPECT_EQ(pace_.extra_sack_delay, 37ms);
+}
+
+TEST_F(Load, SacksWaitAsLongAsOtherOutputLingers) {
+  host_.requests_wait = 1s;
+  Run(1s, 45);
+  EXPECT_EQ(pace_.extra_sack_delay, pace_.linger - 3500us);
 }
 
 TEST_F(Load, OutputLingersWhileInputIsBehindButNotUntilAPeerTimesOut) {

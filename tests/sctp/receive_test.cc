@@ -77,6 +77,17 @@ TEST_P(Receive, AnExtendedDelayTakesInQuieterPeersAndStillEnds) {
   EXPECT_EQ(peer.Take(), Lines{"SACK 50"});
 }
 
+TEST_P(Receive, DelayedSackDoesNotLingerAsWell) {
+  Connect();
+  gateway.engine().ExtendSackDelay(45ms);
+  peer.Send(peer.Data(1, "routine"));
+  gateway.Advance(50ms);
+  gateway.linger = 45ms;
+  EXPECT_EQ(peer.Take(), Lines{});
+  gateway.Advance(7ms);
+  EXPECT_EQ(peer.Take(), Lines{"SACK 1"});
+}
+
 TEST_P(Receive, BulkDataIsSackedEverySecondPacket) {
   Connect();
   MaybeHandOver();

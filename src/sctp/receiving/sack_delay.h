@@ -18,11 +18,11 @@ class SackDelay {
     last_packet_at_ = now;
   }
 
-  // Whether the SACK that is due for `bytes` of DATA should wait. The first call starts the clock. A gateway that is
-  // short of time for its packets gives some `extra`, and then even a quiet peer's waits: of many such, a quarter find
+  // Whether the SACK that is due for `bytes` of DATA should wait. The first call fixes the deadline. A gateway that is
+  // short of time for its packets gives some `extra`, and then even a quiet peer's waits: of many such, half find
   // company.
   bool Holds(Instant now, size_t bytes, Duration extra) {
-    if (deadline_ == kNever) deadline_ = extra > 0s || usual_gap_ < kBusyGap ? now + kDelay + extra : now;
+    if (deadline_ == kNever) deadline_ = extra > 0s || usual_gap_ < kBusyGap ? last_packet_at_ + kDelay + extra : now;
     return now < deadline_ && bytes < kMostBytes;
   }
   // The next SACK is to wait, whatever this peer's habits.

@@ -158,11 +158,18 @@ void Shard::EnqueueDue() {
   }
 }
 
-void Shard::EnqueueDelayedSacks() {
+// They have waited for company already, so they overtake the associations that are lingering, but none that is overdue.
+void Shard::EnqueueDelayedSacks(Duration linger) {
   for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSack() <= context_.now; ++due) {
     const AssociationId id = delayed_sacks_.PopFront().id;
     Entry* const entry = entries_.Find(id);
-    if (entry && entry->sack_listed_for <= context_.now) Enqueue(*entry, id);
+    if (!entry || entry->sack_listed_for > context_.now) continue;
+    if (linger == 0s || output_wait_ > 0s) {
+      Enqueue(*entry, id);
+    } else {
+      entry->queued = true;
+      queue_.PushFront({id, std::min(context_.now - linger, queue_.empty() ? kNever : queue_.front().since)});
+    }
   }
 }
 
@@ -179,7 +186,7 @@ size_t Shard::CountDue(Duration linger) const {
 
 void Shard::Flush(Duration linger) {
   EnqueueDue();
-  EnqueueDelayedSacks();
+  EnqueueDelayedSacks(linger);
   const uint64_t& packets = context_.counters.packets_sent;
   const uint64_t packet_limit = packets + kPacketsPerTurn;
   sends_returned_ = 0;

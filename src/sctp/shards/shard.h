@@ -122,7 +122,7 @@ class alignas(kCacheLine) Shard {
   GateMark& CookieAckTurnOf(const Tcb& tcb) { return cookie_ack_turns_[tcb.id.value % cookie_ack_turns_.size()]; }
   void Enqueue(Entry& entry, AssociationId id);
   void EnqueueDue();
-  void EnqueueDelayedSacks();
+  void EnqueueDelayedSacks(Duration linger);
   Instant NextDelayedSack() const;
   size_t CountDue(Duration linger) const;
   void FlushNext(Duration linger, uint64_t packet_limit);

@@ -17,7 +17,7 @@ Run it on two builds in turn to compare them. It needs about 24 cores. A trial i
                 all. `,cut` adds a power cut, and `,whole` plays the workload itself. Also with `,shadowing`. It needs
                 about 28 cores. It adds what was carried in and out, in thousands a second and with the two slow
                 seconds at the start. At the full rate it adds each thread's load in percent, and the cores at work
-                on each machine and in the rig, with their time for each message offered
+                on each machine and in the rig, with their time for each message offered, and whether the rig was at a limit
 """
 
 import argparse
@@ -32,6 +32,7 @@ from pathlib import Path
 
 import core_time
 import phases
+import rig_load
 import thread_loads
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -140,9 +141,10 @@ def watch_threads(drill, status, per_s, options):
     cores["rig"] = os.sched_getaffinity(0) - cores["a"] - cores["b"]
     stacks = {name: (options.keep or status.parent) / f"{name}.perf" for name in ("ab" if options.table else "")}
     recorders += [core_time.start(cores[name], end_s - begin_s, file) for name, file in stacks.items()]
-    ticks = thread_loads.core_ticks()
+    rig, ticks = rig_load.read(threads), thread_loads.core_ticks()
     text = "\n  " + thread_loads.measure(threads, end_s - begin_s)
     text += "\n  " + thread_loads.cores_used(ticks, {name: own for name, own in cores.items() if own}, per_s)
+    text += "\n  " + rig_load.describe(rig, rig_load.read(threads))
     for program in (*recorders, drill):
         program.wait()
     for name, file in stacks.items():

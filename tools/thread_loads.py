@@ -17,6 +17,7 @@ _LEAST_SHOWN = 3  # percent
 @dataclass(frozen=True)
 class Thread:
     id: int
+    process: int
     name: str  # such as `a:packets`, for machine a's gateway
 
 
@@ -44,11 +45,11 @@ def threads_of(drill: int) -> list[Thread]:
             command = Path(f"/proc/{process}/cmdline").read_text().split("\0")
             for task in Path(f"/proc/{process}/task").iterdir():
                 name = _name(command, (task / "comm").read_text().strip(), int(task.name) == process)
-                threads.append(Thread(int(task.name), name))
+                threads.append(Thread(int(task.name), process, name))
     return threads
 
 
-def _times_s(threads: list[Thread]) -> dict[Thread, tuple[float, float]]:
+def times_s(threads: list[Thread]) -> dict[Thread, tuple[float, float]]:
     """How long each has run, and how long it has waited for a core."""
     times = {}
     for thread in threads:
@@ -66,11 +67,11 @@ def _show(loads: list[float]) -> str:
 
 def measure(threads: list[Thread], seconds: float) -> str:
     """In percent of a core, by name. A loop also has its wait for a core, after a plus; for the rest it slept."""
-    began, before = time.monotonic(), _times_s(threads)
+    began, before = time.monotonic(), times_s(threads)
     time.sleep(seconds)
     seconds = time.monotonic() - began
     loads, waits = defaultdict(list), defaultdict(str)
-    for thread, (ran, queued) in _times_s(list(before)).items():
+    for thread, (ran, queued) in times_s(list(before)).items():
         loads[thread.name].append(100 * (ran - before[thread][0]) / seconds)
         if thread.name.endswith(":loop"):
             waits[thread.name] = f"+{100 * (queued - before[thread][1]) / seconds:.0f}"

@@ -36,6 +36,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 
 - [where-the-time-goes](where-the-time-goes.md): The limit at ten pairs' load, and the phases of a power cut.
 - [rings-behind-the-firewall](rings-behind-the-firewall.md): The peers' packets arrive in shared memory, after the host's firewall.
+- [fewer-packets](fewer-packets.md): When a SACK goes alone, and what a packet costs the kernel.
 - [standby-fork](standby-fork.md): Snapshots in shards, and the standby's forks.
 - [gathering-syncs](gathering-syncs.md): Small batches share a sync.
 - [takeover-at-the-peak](takeover-at-the-peak.md): A takeover and a rejoin at the highest load.

@@ -10,7 +10,7 @@ namespace hitless::host {
 namespace {
 
 // A move shows in that it fills the gaps.
-TEST(HugePages, TakeDenseMemoryAndLeaveSparseMemoryAlone) {
+TEST(HugePages, TakeDenseMemoryAndSparseMemoryOnlyUnderLoad) {
   constexpr size_t kHugePage = 2 * kMiB, kSize = 4 * kHugePage;
   const size_t page = getpagesize(), pages = kHugePage / page;
   void* const area = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -31,12 +31,21 @@ TEST(HugePages, TakeDenseMemoryAndLeaveSparseMemoryAlone) {
     GTEST_SKIP() << "this kernel gives huge pages unasked, or not at all";
   {
     HugePages mover;
-    mover.set_wanted(true);
+    mover.Note(HugePages::kManyAssociations, /*facts=*/0);
     for (const Instant limit = Now() + 60s; pages_in_use(dense) < pages && Now() < limit;)
       std::this_thread::sleep_for(10ms);
   }
   EXPECT_EQ(pages_in_use(dense), pages);
   EXPECT_EQ(pages_in_use(sparse), pages / 2);
+  {
+    HugePages mover;
+    uint64_t facts = 0;
+    for (const Instant limit = Now() + 60s; pages_in_use(sparse) < pages && Now() < limit;) {
+      mover.Note(/*associations=*/1, facts += 1'000'000);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  EXPECT_EQ(pages_in_use(sparse), pages);
   munmap(area, kSize);
 }
 

@@ -1,7 +1,11 @@
 #include "host/system/allocator.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdint>
+#include <string>
+#include <utility>
 
 // journal/event-loop.md says why it is jemalloc, and journal/held-state.md what each setting cured.
 extern "C" {
@@ -21,26 +25,50 @@ const char* malloc_conf =
 }
 
 namespace hitless::host {
+namespace {
+
+template <typename T = size_t>
+T ReadAllocator(const char* name) {
+  T value = 0;
+  size_t size = sizeof value;
+  mallctl(name, &value, &size, nullptr, 0);
+  return value;
+}
+
+void SetAllocator(const std::string& name, auto value) {
+  mallctl(name.c_str(), nullptr, nullptr, &value, sizeof value);
+}
+
+void RefreshStatistics() { SetAllocator("epoch", uint64_t{1}); }
+
+}  // namespace
 
 void TuneAllocator() {
   if (!mallctl) return;
-  const auto set = [](const char* name, auto value) { mallctl(name, nullptr, nullptr, &value, sizeof value); };
-  set("background_thread", true);
+  SetAllocator("background_thread", true);
   // A free range above this is purged by whoever freed last. The main thread's arena ignores the option of that name.
-  set("arena.0.oversize_threshold", size_t{PTRDIFF_MAX});
+  SetAllocator("arena.0.oversize_threshold", size_t{PTRDIFF_MAX});
+}
+
+bool KeepFreeMemory(bool keeps) {
+  constexpr size_t kMostKept = size_t{128} << 20;
+  static bool kept = false;
+  if (!mallctl) return keeps;
+  if (keeps) RefreshStatistics();
+  keeps = keeps && ReadAllocator("stats.arenas.4096.pdirty") * getpagesize() < kMostKept;  // 4096 stands for all.
+  if (std::exchange(kept, keeps) == keeps) return keeps;
+  const ssize_t decay_ms = keeps ? -1 : ReadAllocator<ssize_t>("opt.dirty_decay_ms");
+  SetAllocator("arenas.dirty_decay_ms", decay_ms);
+  for (unsigned arena = ReadAllocator<unsigned>("arenas.narenas"); arena-- > 0;)
+    SetAllocator("arena." + std::to_string(arena) + ".dirty_decay_ms", decay_ms);
+  return keeps;
 }
 
 size_t WastedMemory() {
   if (!mallctl) return 0;
-  uint64_t epoch = 1;
-  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Otherwise the figures are those of the last such call.
-  const auto read = [](const char* name) {
-    size_t value = 0, size = sizeof value;
-    mallctl(name, &value, &size, nullptr, 0);
-    return value;
-  };
-  const size_t active = read("stats.active");
-  return active - std::min(active, read("stats.allocated"));
+  RefreshStatistics();
+  const size_t active = ReadAllocator("stats.active");
+  return active - std::min(active, ReadAllocator("stats.allocated"));
 }
 
 }  // namespace hitless::host

@@ -6,18 +6,23 @@
 #include <algorithm>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "base/bytes.h"
+#include "host/system/allocator.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr size_t kHugePage = 2 * kMiB;
-constexpr Duration kBetweenPasses = 1s;
-constexpr Duration kBetweenLooks = 500ms;
-constexpr int kRestPerMove = 8;  // times as long as it took
+constexpr Duration kBetweenPasses = 500ms;
+constexpr Duration kBetweenFactsUnderLoad = 8us;  // The rated load makes one in 12 µs.
+constexpr int kRestPerMove = 8;                   // times as long as it took
 // A move fills the gaps, so the process grows by a fifteenth at most.
 constexpr double kLeastInUse = 15.0 / 16;
+// Under a heavy load it may grow by 192 MiB more. No thread's stack is used so far.
+constexpr double kLeastInUseUnderLoad = 0.25;
+constexpr size_t kMostFilled = 128;
 
 uintptr_t NextPlaceFrom(uintptr_t address) { return (address + kHugePage - 1) / kHugePage * kHugePage; }
 
@@ -64,19 +69,36 @@ bool HugePages::AreAllowed() {
   return !setting.empty() && setting.find("[never]") == std::string::npos;
 }
 
+bool HugePages::IsWorthMoving(uintptr_t place) {
+  const double in_use = ShareInUse(place);
+  if (in_use >= kLeastInUse) return tried_.insert(place).second;
+  if (!keeps_free_memory_) tried_.erase(place);  // The allocator has given some of it back.
+  const bool may_fill = keeps_free_memory_ && (filled_.size() < kMostFilled || filled_.contains(place));
+  if (!may_fill || in_use < kLeastInUseUnderLoad) return false;
+  filled_.insert(place);
+  return tried_.insert(place).second;
+}
+
+void HugePages::BeginPass(Instant now) {
+  const uint64_t before = std::exchange(facts_before_, facts_);
+  const Duration passed = now - std::exchange(pass_began_at_, now);
+  const bool is_heavy = facts_before_ > before + static_cast<uint64_t>(passed / kBetweenFactsUnderLoad);
+  const bool is_wanted = (is_heavy || associations_ >= kManyAssociations) && AreAllowed();
+  const bool kept = std::exchange(keeps_free_memory_, KeepFreeMemory(is_heavy && is_wanted));
+  if (keeps_free_memory_ && !kept) tried_.clear();  // The smallest purge may have split any of them.
+  if (is_wanted) unvisited_ = PlacesForHugePages();
+}
+
 Instant HugePages::Step(Instant now) {
-  if (!wanted_) return now + kBetweenLooks;
-  if (unvisited_.empty() && AreAllowed()) unvisited_ = PlacesForHugePages();
+  if (unvisited_.empty()) BeginPass(now);
   while (!unvisited_.empty()) {
     const uintptr_t place = unvisited_.back();
     unvisited_.pop_back();
-    const double in_use = ShareInUse(place);
-    if (in_use < kLeastInUse) tried_.erase(place);  // The allocator has given some of it back.
-    if (in_use < kLeastInUse || !tried_.insert(place).second) continue;
+    if (!IsWorthMoving(place)) continue;
     WarmUpHugePage();
     const Instant began_at = Now();
     madvise(PointerTo(place), kHugePage, MADV_COLLAPSE);  // It fails if the kernel has none, which only costs speed.
-    return Now() + kRestPerMove * (Now() - began_at);
+    if (!unvisited_.empty()) return Now() + kRestPerMove * (Now() - began_at);
   }
   return now + kBetweenPasses;
 }

@@ -1,0 +1,12 @@
+# Buffers stay in huge pages
+
+**Decision.** Under a heavy load the allocator keeps up to 128 MiB of freed memory, and memory that is a quarter in use is moved into huge pages too.
+Both machines judge the load by the count of facts. At rest nothing has changed: only dense memory is moved, and all that is free is given back.
+
+## The problem
+
+[The first design](packet-path.md#how-to-get-huge-pages) moved only memory that was 15/16 in use, and only a third to two thirds of a busy gateway ever was in huge pages. It had three faults.
+
+- The allocator purges buffers that a burst has freed, and the smallest purge splits a huge page. One that had lost under a sixteenth counted as moved, and stayed split for good.
+- One that had lost more was moved again when it filled. At 600,000 messages/s that took 3 to 5% of a core without end, and each move stops whoever touches that memory for a millisecond or more.
+- The standby has few packets, so its pace is never heavy.

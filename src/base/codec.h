@@ -74,6 +74,8 @@ class FieldWalker {
       Put(payload.checksum());
     } else if constexpr (requires { std::remove_reference_t<Sink>::kOnlyMeasures; }) {
       sink_(nullptr, payload.size());
+    } else if constexpr (requires { std::remove_reference_t<Sink>::kTakesFreshPayloads; }) {
+      for (const Payload& piece : payload.pieces()) sink_(piece.fresh_view().data(), piece.size());
     } else {
       for (const Payload& piece : payload.pieces()) sink_(piece.view().data(), piece.size());
     }
@@ -208,6 +210,19 @@ template <typename T>
 [[gnu::flatten]] void AppendRecord(auto& out, const T& record) {
   const auto length = static_cast<uint32_t>(EncodedSize(T::kType, record));
   EncodeAt(Extend(out, kRecordLengthSize + length), length, T::kType, record);
+}
+
+struct FreshSink {
+  static constexpr bool kTakesFreshPayloads = true;
+  uint8_t* to;
+  void operator()(const void* from, size_t size) { std::memcpy(std::exchange(to, to + size), from, size); }
+};
+
+// The same, for a record whose payloads this thread has only just made, and which therefore need no check.
+template <typename T>
+[[gnu::flatten]] void AppendFreshRecord(auto& out, const T& record) {
+  const auto length = static_cast<uint32_t>(EncodedSize(T::kType, record));
+  FieldWalker{FreshSink{Extend(out, kRecordLengthSize + length)}}(length, T::kType, record);
 }
 
 template <typename... Ts>

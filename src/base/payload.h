@@ -23,8 +23,10 @@ class Payload {
   Payload() = default;
   explicit Payload(ByteView bytes) {
     if (bytes.empty()) return;
+    // In this order, because the hash waits for all earlier stores, and the new block is cold.
+    const uint32_t checksum = ChecksumOfBytes(bytes);
     std::memcpy(Allocate(bytes.size()).data(), bytes.data(), bytes.size());
-    block_->checksum = ChecksumOfBytes(bytes);
+    block_->checksum = checksum;
   }
   Payload(const Payload& other) : block_(other.block_) {
     if (block_) block_->references.fetch_add(1, std::memory_order_relaxed);
@@ -70,6 +72,8 @@ class Payload {
       RepairOrAbort();
     return bytes;
   }
+  // Without the check, for one that this thread has only just made.
+  ByteView fresh_view() const { return block_ && !joined() ? ByteView(block_->bytes(), block_->size) : view(); }
   std::span<const Payload> pieces() const {
     if (joined()) return static_cast<const JoinedBlock*>(block_)->pieces;
     return {this, block_ ? 1u : 0u};

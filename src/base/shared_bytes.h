@@ -44,6 +44,14 @@ class SharedBytes {
   // Copies only pieces so small that to count them would cost more.
   friend void Append(SharedBytes& to, const SharedBytes& from);
 
+  // Takes back the last Extend, which was by `size`.
+  void Retract(size_t size) {
+    ByteView& last = pieces_.back().bytes;
+    last = last.first(last.size() - size);
+    if (last.empty()) pieces_.pop_back();
+    size_ -= size;
+    ends_at_room_ = false;
+  }
   // Returns the content, and keeps the room for more.
   SharedBytes Take();
   // These two take from the front. The second moves as much as fits, and returns the part that it has filled.

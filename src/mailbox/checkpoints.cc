@@ -21,9 +21,7 @@ void Checkpoints::Resize(const AssociationCheckpoint& checkpoint) {
   bytes_ = bytes_ - Find(id)->size() + bytes.size();
   Value(bytes.begin(), bytes.end()).swap(*Find(id));
   bytes.empty() ? void(ids_.erase(id)) : void(ids_.insert(id));
-  uint64_t& present = present_[id.value / 64];
-  present = (present & ~(uint64_t{1} << id.value % 64)) | uint64_t{!bytes.empty()} << id.value % 64;
-  if (present == 0) present_.erase(id.value / 64);
+  bytes.empty() ? present_.Erase(id) : present_.Insert(id);
   if (std::ranges::all_of(group, &Value::empty)) groups_.Erase(GroupOf(id));
 }
 
@@ -37,24 +35,37 @@ std::shared_ptr<const ByteBuffer> Checkpoints::Replace(std::span<const Associati
   return unsettled_.back();
 }
 
-// In two passes, so that the cache fetches them all at once.
 void Checkpoints::Settle() {
-  std::vector<AssociationCheckpoint> all;
   for (const std::shared_ptr<ByteBuffer>& encoded : unsettled_) {
-    all.clear();
+    AssociationCheckpoint each;
     for (Decoder decoder(*encoded); !decoder.rest().empty();) {
-      decoder(all.emplace_back());
-      PrefetchForWriting(Find(all.back().association));
+      decoder(each);
+      PrefetchForWriting(Find(each.association));
     }
-    ByteBuffer replaced;
-    replaced.reserve(encoded->size());
-    for (const AssociationCheckpoint& each : all) {
-      Encoder{replaced}(AssociationCheckpoint{each.association, Of(each.association)});
-      Overwrite(each);
-    }
-    *encoded = std::move(replaced);
   }
+  for (const std::shared_ptr<ByteBuffer>& encoded : unsettled_) Exchange(*encoded);
   unsettled_.clear();
+}
+
+// Afterwards `encoded` has what they replaced. That is in the same places, as long as no size changes.
+void Checkpoints::Exchange(ByteBuffer& encoded) {
+  std::optional<ByteBuffer> replaced;
+  for (Decoder decoder(encoded); !decoder.rest().empty();) {
+    const ByteView exchanged = ByteView(encoded).first(encoded.size() - decoder.rest().size());
+    AssociationCheckpoint each;
+    decoder(each);
+    Value* const value = Find(each.association);
+    if (!replaced && value && value->size() == each.bytes.size()) {
+      const Value before = *value;
+      std::ranges::copy(each.bytes, value->begin());
+      std::ranges::copy(before, encoded.data() + (each.bytes.data() - exchanged.data()));
+      continue;
+    }
+    if (!replaced) Append(replaced.emplace(), exchanged);
+    Encoder{*replaced}(AssociationCheckpoint{each.association, Of(each.association)});
+    Overwrite(each);
+  }
+  if (replaced) encoded = *std::move(replaced);
 }
 
 void Checkpoints::Undo(ByteView replaced) {

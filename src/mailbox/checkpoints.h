@@ -1,12 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "base/byte_buffer.h"
 #include "mailbox/selection.h"
 #include "sctp/containers/id_map.h"
+#include "sctp/containers/id_set.h"
 
 namespace hitless::mailbox {
 
@@ -22,10 +22,7 @@ class Checkpoints {
   void Undo(ByteView replaced);
 
   // These show what has been settled. The first reads no line that a replacement writes.
-  bool contains(AssociationId id) const {
-    const auto found = present_.find(id.value / 64);
-    return found != present_.end() && (found->second >> id.value % 64 & 1) != 0;
-  }
+  bool contains(AssociationId id) const { return present_.contains(id); }
   // Empty if it has none. It is valid until the next change.
   ByteView Of(AssociationId id) const {
     const Value* const value = Find(id);
@@ -50,11 +47,12 @@ class Checkpoints {
     return group ? &(*group)[id.value % kIdsInGroup] : nullptr;
   }
   void Overwrite(const AssociationCheckpoint& checkpoint);
+  void Exchange(ByteBuffer& encoded);
   void Resize(const AssociationCheckpoint& checkpoint);
 
   sctp::IdMap<Group> groups_;
   absl::btree_set<AssociationId> ids_;
-  absl::flat_hash_map<uint64_t, uint64_t> present_;  // the same, as a bit for each
+  sctp::IdSet present_;  // the same, as a bit for each
   size_t bytes_ = 0;
   std::vector<std::shared_ptr<ByteBuffer>> unsettled_;  // each encodes some AssociationCheckpoints
 };

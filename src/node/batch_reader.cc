@@ -74,7 +74,7 @@ void BatchReader::Apply(size_t number) {
       const sctp::Tcb* const tcb = store.table().Find(SubjectOf(*raw));
       if (!tcb || !log_.Prepare(number, *tcb)) break;
     }
-    const auto apply = [&](const auto& fact) { return store.Apply(fact, part.effects); };
+    const auto apply = [&]<typename T>(T&& fact) { return store.Apply(std::forward<T>(fact), part.effects); };
     if (!VisitRecord<sctp::Fact>(*raw, apply)) break;
     part.rest = rest;
   }

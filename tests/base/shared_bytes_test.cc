@@ -36,7 +36,7 @@ TEST(SharedBytes, BehavesAsVectorsWouldWhateverItsCopiesDo) {
     const size_t other = (one + 1 + random() % 2) % 3;
     Bytes some(random() % (size_t{2} << random() % 16));
     for (uint8_t& byte : some) byte = static_cast<uint8_t>(random());
-    switch (plain[one].size() > 200'000 ? 0 : random() % 6) {
+    switch (plain[one].size() > 200'000 ? 0 : random() % 7) {
       case 0:
         some.resize(shared[one].PopInto(some).size());
         ASSERT_TRUE(std::equal(some.begin(), some.end(), plain[one].begin()));
@@ -49,6 +49,11 @@ TEST(SharedBytes, BehavesAsVectorsWouldWhateverItsCopiesDo) {
       case 2:
         shared[other] = shared[one];
         plain[other] = plain[one];
+        break;
+      case 3:
+        some.push_back(1);
+        Append(shared[one], some);
+        shared[one].Retract(some.size());
         break;
       default:
         Append(shared[one], some);

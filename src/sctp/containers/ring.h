@@ -41,9 +41,11 @@ class Ring {
     if (slots_) PrefetchLine(slots_.get() + SlotOf(index));
   }
 
-  void PushBack(T value) {
+  void PushBack(T value) { PushBack() = std::move(value); }
+  // The caller must assign all of it.
+  T& PushBack() {
     MakeRoom();
-    slots_[SlotOf(size_++)] = std::move(value);
+    return slots_[SlotOf(size_++)];
   }
 
   void PushFront(T value) {

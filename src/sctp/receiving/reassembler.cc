@@ -31,7 +31,7 @@ Outcome Reassembler::Accept(Tsn tsn, const wire::Data& data) {
 void Reassembler::AcceptMessage(Tsn tsn, const wire::Data& data) {
   ++context_.counters.messages_received;
   context_.work += work::kMessage;
-  context_.recorder.Record(
+  context_.recorder.RecordFresh(
       MessageReceived{tcb_.id, tsn, {Payload(data.payload), data.payload_protocol, data.stream, data.unordered}});
 }
 

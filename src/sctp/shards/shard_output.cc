@@ -29,6 +29,24 @@ bool ShardOutput::RecordIfItFits(const Fact& fact) {
   return true;
 }
 
+// To count a second owner of the payload would take an atomic step, which waits until all of its bytes are written.
+template <typename T>
+void ShardOutput::RecordAndMove(T fact) {
+  if (!is_forked_) return Record(std::move(fact));
+  const size_t before = facts_.size();
+  const bool fits = [&] {
+    const AssertionsThrow never(false);
+    AppendFreshRecord(facts_, fact);
+    return outlets_.store.Apply(std::move(fact), part_);
+  }();
+  if (!fits) facts_.Retract(facts_.size() - before);
+  HITLESS_ASSERT(fits);
+}
+
+void ShardOutput::RecordFresh(MessageReceived&& fact) { RecordAndMove(std::move(fact)); }
+
+void ShardOutput::RecordFresh(SendQueued&& fact) { RecordAndMove(std::move(fact)); }
+
 void ShardOutput::Write(Severity severity, std::string_view event, std::string_view message) {
   if (!is_forked_) return outlets_.log.Write(severity, event, message);
   lines_.push_back({severity, std::string(event), std::string(message)});

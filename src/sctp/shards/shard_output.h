@@ -34,6 +34,8 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
 
   void Record(const Fact& fact) override;
   bool RecordIfItFits(const Fact& fact) override;
+  void RecordFresh(MessageReceived&& fact) override;
+  void RecordFresh(SendQueued&& fact) override;
   FormatLevel format() const override { return outlets_.recorder.format(); }
   void Send(const Datagram& datagram) override { sink_->Send(datagram); }
   void SendAfterBarrier(const Datagram& datagram) override { sink_->SendAfterBarrier(datagram); }
@@ -48,6 +50,9 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
     std::string event;
     std::string message;
   };
+
+  template <typename T>
+  void RecordAndMove(T fact);
 
   const Outlets outlets_;
   const size_t shard_;

@@ -32,13 +32,6 @@ std::string_view ToString(State state) {
   return kNames[static_cast<size_t>(state)];
 }
 
-std::optional<size_t> PeerAddresses::IndexOf(const IpAddress& ip) const {
-  for (size_t index = 0; index < list.size(); ++index) {
-    if (list[index].ip == ip) return index;
-  }
-  return std::nullopt;
-}
-
 bool PeerAddresses::IsValid() const {
   if (list.size() > kMaxPeerAddresses || primary >= list.size()) return false;
   for (size_t index = 0; index < list.size(); ++index) {

@@ -74,7 +74,12 @@ struct PeerAddresses {
   uint8_t primary = 0;
   TranslatedPorts translated;  // Fields leaves it out: each fact appends it to its own.
 
-  std::optional<size_t> IndexOf(const IpAddress& ip) const;
+  std::optional<size_t> IndexOf(const IpAddress& ip) const {
+    for (size_t index = 0; index < list.size(); ++index) {
+      if (list[index].ip == ip) return index;
+    }
+    return std::nullopt;
+  }
   bool IsValid() const;
 
   friend bool operator==(const PeerAddresses&, const PeerAddresses&) = default;

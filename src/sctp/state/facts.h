@@ -243,6 +243,9 @@ class Recorder {
     Record(fact);
     return true;
   }
+  // The same as Record, for a message whose payload has only just been made. The store then takes that over.
+  virtual void RecordFresh(MessageReceived&& fact) { Record(std::move(fact)); }
+  virtual void RecordFresh(SendQueued&& fact) { Record(std::move(fact)); }
   // That is in force for the facts that it takes.
   virtual FormatLevel format() const { return kOldestFormat; }
 

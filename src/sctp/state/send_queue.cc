@@ -19,17 +19,18 @@ Tsn SendQueue::EndOf(const QueuedSend& queued) const {
   return queued.first_tsn + (size <= fragment_size_ ? 1 : (size + fragment_size_ - 1) / fragment_size_);
 }
 
-bool SendQueue::Push(const Send& send) {
+bool SendQueue::Push(Send send) {
   if (!Fits(send.message)) return false;
-  QueuedSend queued{.send = send, .first_tsn = position_.next};
-  if (!send.message.unordered) queued.ssn = position_.next_ssn.Advance(send.message.stream);
-  position_.next = EndOf(queued);
   if (!send.is_relayed()) position_.last_queued = send.number;
-  bytes_ += Charge(send.message.payload.size());
-  if (send.message.payload.size() > fragment_size_ || send.message.payload.joined()) {
-    queued.send.message.payload = send.message.payload.Cut(fragment_size_);
-  }
-  sends_.PushBack(std::move(queued));
+  QueuedSend& queued = sends_.PushBack();
+  queued.send = std::move(send);
+  Message& message = queued.send.message;
+  queued.first_tsn = position_.next;
+  queued.ssn = message.unordered ? Ssn{} : position_.next_ssn.Advance(message.stream);
+  position_.next = EndOf(queued);
+  bytes_ += Charge(message.payload.size());
+  if (message.payload.size() > fragment_size_ || message.payload.joined())
+    message.payload = message.payload.Cut(fragment_size_);
   return true;
 }
 
@@ -129,7 +130,10 @@ size_t SendQueue::PayloadSizeAt(Tsn tsn) const {
 
 RequestNumber SendQueue::LastConfirmedBy(Tsn cumulative) const {
   RequestNumber last = position_.last_confirmed;
-  for (size_t i = 0; i < sends_.size() && EndOf(sends_[i]) <= cumulative.next(); ++i) {
+  for (size_t i = 0; i < sends_.size(); ++i) {
+    // Not by EndOf, so that the payloads, which are about to be freed, are all fetched at once.
+    if ((i + 1 < sends_.size() ? sends_[i + 1].first_tsn : position_.next) > cumulative.next()) break;
+    sends_[i].send.message.payload.Prefetch();
     if (!sends_[i].send.is_relayed()) last = sends_[i].send.number;
   }
   return last;

@@ -44,7 +44,7 @@ class SendQueue {
       : position_(std::move(position)), fragment_size_(fragment_size) {}
 
   // These return false, and change nothing, for what does not fit the queue.
-  bool Push(const Send& send);
+  bool Push(Send send);
   bool Restore(const QueuedSend& older);
   bool MoveHorizon(Tsn horizon);
   bool Acknowledge(Tsn cumulative, RequestNumber last_confirmed);

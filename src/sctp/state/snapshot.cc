@@ -110,7 +110,7 @@ void Snapshot::EnsureImage(AssociationId id) {
 
 void Snapshot::RestateImage(const Tcb& tcb, Part& part, Recorder& out) const {
   PrefetchMembers(&tcb, &tcb + 1);
-  part.restated.insert(tcb.id);
+  if (tcb.id > walked_) part.restated.Insert(tcb.id);
   Image& image = std::get<ImageRestated>(part.image).image;
   tcb.CopyTo(image);
   image.EncodeFor(out_.format());
@@ -124,10 +124,7 @@ void Snapshot::RestateImage(const Tcb& tcb, Part& part, Recorder& out) const {
 }
 
 void Snapshot::Join(Part& part) {
-  for (const AssociationId id : part.restated) {
-    if (id > walked_) restated_early_.insert(id);
-  }
-  part.restated.clear();
+  restated_early_.TakeAll(part.restated);
   for (auto& [id, owed] : part.owed) owed_[id] = std::move(owed);
   part.owed.clear();
 }
@@ -136,12 +133,12 @@ bool Snapshot::StepControl() {
   const Tcb* const tcb = store_.table().After(walked_);
   if (!tcb || tcb->id >= first_unborn_) {
     walked_ = first_unborn_;
-    restated_early_.clear();
+    restated_early_ = {};
     return false;
   }
   walked_ = tcb->id;
   ExpectAheadOf(walked_, store_.table());
-  if (restated_early_.erase(tcb->id) != 0) return true;
+  if (restated_early_.contains(tcb->id)) return true;
   RestateImage(*tcb, own_, out_);
   Join(own_);
   return true;

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include "sctp/containers/id_set.h"
 #include "sctp/state/reuse.h"
 #include "sctp/state/store.h"
 
@@ -20,7 +19,7 @@ class Snapshot {
 
   // The images that one task of a fork has restated, until Join.
   struct Part {
-    absl::flat_hash_set<AssociationId> restated;
+    IdSet restated;
     std::vector<std::pair<AssociationId, Owed>> owed;
     Fact image = ImageRestated{};  // used again and again, which saves a takeover thousands of allocations
   };
@@ -70,7 +69,7 @@ class Snapshot {
   Reuser* const reuser_;
   const AssociationId first_unborn_;  // the follower sees this one and all later ones open
   AssociationId walked_;
-  absl::flat_hash_set<AssociationId> restated_early_;  // ahead of the walk
+  IdSet restated_early_;  // ahead of the walk
   absl::btree_map<AssociationId, Owed> owed_;
   std::vector<std::pair<AssociationId, Tsn>> new_fragments_;
   Part own_;  // for what the loop restates

@@ -9,6 +9,11 @@
 
 namespace hitless::sctp {
 
+template <typename T>
+concept OneKindOfFact = requires {
+  std::remove_cvref_t<T>::kType;
+};
+
 // All of SCTP's durable state. Primary, standby and WAL recovery change it alike, by applying facts.
 class Store {
  public:
@@ -19,12 +24,16 @@ class Store {
   // Returns false, having changed nothing, for a fact that does not fit.
   [[nodiscard]] bool Apply(const Fact& fact);
   // The same, for a caller that knows which kind it has.
-  [[nodiscard]] bool Apply(const auto& fact) { return On(fact); }
+  template <OneKindOfFact T>
+  [[nodiscard]] bool Apply(T&& fact) {
+    return On(std::forward<T>(fact));
+  }
   // The same, but it changes only the fact's own TCB, and keeps the rest in `part`. So several threads may call it at
   // once, each for its own shard. A fact that opens or closes an association, or changes its endpoints, does not fit.
   [[nodiscard]] bool Apply(const Fact& fact, StorePart& part);
-  [[nodiscard]] bool Apply(const auto& fact, StorePart& part) {
-    if constexpr (requires { this->On(fact, &part); }) return On(fact, &part);
+  template <OneKindOfFact T>
+  [[nodiscard]] bool Apply(T&& fact, StorePart& part) {
+    if constexpr (requires { this->On(fact, &part); }) return On(std::forward<T>(fact), &part);
     return false;
   }
   // Each task of a fork begins with this. It does the shard's deferred work, and returns the refunds that it has made.
@@ -130,12 +139,12 @@ class Store {
   const Tcb* Put(const Image& image);
 
   // store_messages.cc: messages pass through them.
-  bool On(const MessageReceived& fact, StorePart* part = nullptr);
+  bool On(MessageReceived fact, StorePart* part = nullptr);
   bool On(const ChunkHeld& fact, StorePart* part = nullptr);
   bool On(const ChunkRestated& fact);
   bool On(const MessageAssembled& fact, StorePart* part = nullptr);
   bool On(const ChunkDiscarded& fact, StorePart* part = nullptr);
-  bool On(const SendQueued& fact, StorePart* part = nullptr);
+  bool On(SendQueued fact, StorePart* part = nullptr);
   bool On(const SendRestated& fact);
   bool On(const HorizonMoved& fact, StorePart* part = nullptr);
   bool On(const SendsAcknowledged& fact, StorePart* part = nullptr);
@@ -146,7 +155,7 @@ class Store {
   Tcb* TouchIfUp(AssociationId id, StorePart* part = nullptr);
   void Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk, StorePart* part = nullptr);
   void OnHeldChanged(const Tcb& tcb, size_t before, StorePart* part = nullptr);
-  void Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part);
+  void Deliver(Tcb& tcb, Message&& message, Extent tsns, StorePart* part);
   bool ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part = nullptr);
   MessageSink& SinkOf(StorePart* part) { return part ? static_cast<MessageSink&>(*part->user_) : user_; }
 

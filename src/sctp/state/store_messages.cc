@@ -14,8 +14,8 @@ bool Receive(Tcb& tcb, Tsn tsn) {
 }
 
 // It writes only a change, since another thread reads that line of the cache for every message.
-void NoteProtocol(Tcb& tcb, const Message& message) {
-  if (const Protocol named = ProtocolOfPayload(message.payload_protocol); named > tcb.protocol) tcb.protocol = named;
+void NoteProtocol(Tcb& tcb, uint32_t payload_protocol) {
+  if (const Protocol named = ProtocolOfPayload(payload_protocol); named > tcb.protocol) tcb.protocol = named;
 }
 
 void AddUnread(Tcb& tcb, PeerUsage& peer, size_t bytes) {
@@ -62,6 +62,7 @@ void Store::Join(StorePart& part) {
 
   for (const auto& [account, usage] : part.peers_) *account += usage;
   part.peers_.clear();
+  part.latest_ = {};
   table_.AddTouches(std::exchange(part.touches_, 0));
 
   Totals& added = part.totals_;
@@ -84,9 +85,9 @@ Tcb* Store::TouchIfUp(AssociationId id, StorePart* part) {
   return tcb;
 }
 
-void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
+void Store::Deliver(Tcb& tcb, Message&& message, Extent tsns, StorePart* part) {
   if (!message.unordered) tcb.inbound.next_ssn.Advance(message.stream);
-  NoteProtocol(tcb, message);
+  NoteProtocol(tcb, message.payload_protocol);
   PeerUsage& peer = UsageOf(tcb, part);
   ++peer.counters.messages_received;
   peer.counters.bytes_received += message.payload.size();
@@ -107,10 +108,10 @@ void Store::OnHeldChanged(const Tcb& tcb, size_t before, StorePart* part) {
   UsageOf(tcb, part).held_bytes += tcb.held.bytes() - before;
 }
 
-bool Store::On(const MessageReceived& fact, StorePart* part) {
+bool Store::On(MessageReceived fact, StorePart* part) {
   Tcb* const tcb = TouchIfUp(fact.id, part);
   if (!tcb || !Fits(*tcb, fact.message.stream, fact.message.payload) || !Receive(*tcb, fact.tsn)) return false;
-  Deliver(*tcb, fact.message, {fact.tsn, fact.tsn}, part);
+  Deliver(*tcb, std::move(fact.message), {fact.tsn, fact.tsn}, part);
   return true;
 }
 
@@ -165,14 +166,18 @@ bool Store::ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part) {
   return fits;
 }
 
-bool Store::On(const SendQueued& fact, StorePart* part) {
+bool Store::On(SendQueued fact, StorePart* part) {
   Tcb* const tcb = TouchIfUp(fact.id, part);
-  const auto push = [&](SendQueue& queue) { return tcb->state == State::kEstablished && queue.Push(fact.send); };
+  const uint32_t payload_protocol = fact.send.message.payload_protocol;
+  const size_t size = fact.send.message.payload.size();
+  const auto push = [&](SendQueue& queue) {
+    return tcb->state == State::kEstablished && queue.Push(std::move(fact.send));
+  };
   if (!ChangeSendQueue(tcb, push, part)) return false;
-  NoteProtocol(*tcb, fact.send.message);
+  NoteProtocol(*tcb, payload_protocol);
   PeerCounters& counters = UsageOf(*tcb, part).counters;
   ++counters.messages_sent;
-  counters.bytes_sent += fact.send.message.payload.size();
+  counters.bytes_sent += size;
   return true;
 }
 

@@ -36,18 +36,21 @@ class StorePart {
  public:
   PeerUsage& UsageOf(const Tcb& tcb) {
     PeerAccount* const account = tcb.account.account.get();
+    if (account == latest_.first) return *latest_.second;
     uint32_t& place = places_[tcb.account.number % kPlaces];
     if (place >= peers_.size() || peers_[place].first != account) {
       place = peers_.size();
-      peers_.emplace_back(account, PeerUsage{});
+      PushForOtherThread(peers_, {account, kNoUsage});
     }
-    return peers_[place].second;
+    latest_ = {account, &peers_[place].second};
+    return *latest_.second;
   }
 
  private:
   friend class Store;
 
   static constexpr size_t kPlaces = 4096;
+  static constexpr PeerUsage kNoUsage{};
 
   std::unique_ptr<UserPart> user_;
   size_t shards_ = 0;  // that it was made for
@@ -55,6 +58,7 @@ class StorePart {
   Totals totals_;
   std::vector<std::pair<PeerAccount*, PeerUsage>> peers_;          // A peer may be here more than once.
   std::vector<uint32_t> places_ = std::vector<uint32_t>(kPlaces);  // where there it may be, by its number
+  std::pair<const PeerAccount*, PeerUsage*> latest_;
   uint64_t touches_ = 0;
   std::vector<WindowRefund> refunds_of_closed_;
 };

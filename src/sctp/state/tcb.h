@@ -52,7 +52,7 @@ struct PerCopy {
 // times, congestion windows and error counts.
 struct Tcb : Control {
   explicit Tcb(const Image& image)
-      : Control(image.control), inbound(image.inbound), outbound(image.outbound, max_fragment_size()) {}
+      : Control(image.control), outbound(image.outbound, max_fragment_size()), inbound(image.inbound) {}
 
   Image ToImage() const { return {*this, inbound, outbound.position()}; }
   // The same, into memory that `image` has already.
@@ -63,7 +63,8 @@ struct Tcb : Control {
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
-  // These ask the cache for what it takes to refund a message, size a window, apply a fact and take a packet.
+  // These ask the cache for what it takes to refund a message, size a window, queue a send, apply any fact
+  // and take a packet.
   void PrefetchForRefund() const {
     PrefetchLine(&account);
     PrefetchLine(&unread);
@@ -71,8 +72,10 @@ struct Tcb : Control {
   void PrefetchForWindow() const {
     PrefetchLine(&peer.limits.receive_memory);
     PrefetchLine(&group.receive_window);
-    PrefetchMembers(&account, &inbound);
+    PrefetchLine(&account);
+    PrefetchMembers(&unread, &inbound);
   }
+  void PrefetchForSend() const { PrefetchMembers(&state, &unread); }
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
 
@@ -80,11 +83,11 @@ struct Tcb : Control {
   PerCopy<uint32_t> place;  // in its table
   uint8_t buffer_bits = std::bit_width(group.send_buffer);
   bool has_long_send_queue = false;  // Its size needs more bits than that.
-  ReassemblyQueue held;
-  InboundPosition inbound;
+  PerCopy<uint64_t> touched_at;      // see TcbTable::Touch
   SendQueue outbound;
   Unread unread;
-  PerCopy<uint64_t> touched_at;  // see TcbTable::Touch
+  ReassemblyQueue held;
+  InboundPosition inbound;
 };
 
 // Neither side has had a message acknowledged, so the peer may not even have finished its handshake.

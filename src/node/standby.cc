@@ -20,6 +20,7 @@ constexpr Duration kSiftEvery = 2ms;
 constexpr Duration kLongestTail = kPromisedStall;  // as long as a peer might wait
 // Of a primary that keeps up. If it is further behind, a takeover only takes longer.
 constexpr Duration kUsualLag = 5ms;
+constexpr Duration kLongestSackDelay = 60ms;  // of a busy primary, with its commit
 // We may read a packet this much later than the batch that has its facts.
 constexpr Duration kReadingSkew = 1ms;
 
@@ -351,7 +352,9 @@ bool Standby::Apply(const link::Facts& batch) {
   if (is_repeat && batch.epoch == term_.epoch) return true;
   if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
   empty_ = false;
-  last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), UsualLag());
+  // A successor that has heard the peers' packets has replayed them, which draws the SACKs.
+  const Duration output_lag = UsualLag() + (context_.steering.shadows() ? 0s : kLongestSackDelay);
+  last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), output_lag);
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
   const EarlierCopies earlier = replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_;

@@ -259,6 +259,21 @@ TEST_P(Sending, ChunkThatIsLostBehindANarrowWindowIsResentEarlyButOnlyOnce) {
   EXPECT_EQ(peer.Take(kData), Lines{});
 }
 
+TEST_P(Sending, FullWindowWhoseSacksAreAllLostDoesNotWaitForTheTimeout) {
+  Connect();
+  MaybeHandOver();
+  Send(1);
+  gateway.Advance(1ms);
+  peer.Send(peer.Sack(1));
+  for (int count = 0; count < 30; ++count) gateway.Send(id, Text(std::string(500, 'x')));
+  gateway.Flush();
+  EXPECT_GT(peer.Take(kData).size(), 5u);
+  gateway.Advance(35ms);
+  const Lines resent = peer.Take(kData);
+  ASSERT_FALSE(resent.empty());
+  EXPECT_EQ(resent.front(), "DATA 2");
+}
+
 TEST_P(Sending, ChunkOfAnInheritedBacklogIsResentEarlyToo) {
   Connect();
   Send(4);

@@ -213,6 +213,27 @@ TEST_F(Takeover, SuccessorThatMissedNoPacketsNeedNotAskWhereThePeerStands) {
   EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
 }
 
+TEST_F(Takeover, NewSendDoesNotWaitForTheProbesAnswerIfAddressesMove) {
+  Connect();
+  Send(2);
+  TakeOver({.addresses_move = true});
+  Send(1);
+  EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
+}
+
+TEST_F(Takeover, SendThatNeverLeftGoesBeforeAllAssociationsWithLaterTraffic) {
+  peer.port = 1;
+  Connect();
+  const auto window = std::exchange(peer.window, 0);
+  peer.Send(peer.Sack(0));
+  Send(2);
+  peer.window = window;
+  for (peer.port = 2; peer.port <= 1000; ++peer.port) Connect();
+  TakeOver({.addresses_move = true});
+  ASSERT_FALSE(gateway.sent.empty());
+  EXPECT_EQ(wire::Packet::Parse(gateway.sent[0].bytes)->header.destination_port, 1);
+}
+
 TEST_F(Takeover, SuccessorSkipsSlowStartUnlessALongQueueWasWaiting) {
   for (const int waiting : {100, 200}) {
     ++peer.port;

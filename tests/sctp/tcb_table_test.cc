@@ -44,16 +44,22 @@ TEST(TcbTable, IdFindsTheShardOfItsTagThoughAnotherSharesItsSlot) {
   EXPECT_EQ(table.ShardOf({kOther}, kShards), ShardOfTag({kOther}, kShards));
 }
 
+Ids MostUrgent(const TcbTable& table, size_t limit) {
+  Ids ids;
+  for (const TcbTable::Urgency& each : table.MostUrgent(limit)) ids.push_back(each.id);
+  return ids;
+}
+
 TEST(TcbTable, RecencySurvivesTheErasingOfOthers) {
   TcbTable table;
   for (uint64_t id = 1; id <= 5; ++id) Put(table, id);
   for (const uint64_t id : {4, 2, 5}) table.Touch(*table.Find({id}));
   table.Erase({2});
-  EXPECT_EQ(table.MostRecentlyTouched(9), (Ids{{5}, {4}, {1}, {3}}));
+  EXPECT_EQ(MostUrgent(table, 9), (Ids{{5}, {4}, {1}, {3}}));
   table.Touch(*table.Find({4}));
   table.Erase({5});
   table.Touch(*table.Find({3}));
-  EXPECT_EQ(table.MostRecentlyTouched(2), (Ids{{3}, {4}}));
+  EXPECT_EQ(MostUrgent(table, 2), (Ids{{3}, {4}}));
 }
 
 }  // namespace

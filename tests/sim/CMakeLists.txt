@@ -97,9 +97,8 @@ add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --c
          --reach "fault: pause as the record is restored" "event: lineage_ended")
 add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --settings varied --seed 591 --seeds 40
          --reach "fault: pause as the record is restored" "application: inexact spool")
-# Seed 40 shows the open bug of a thin link and a small window, in docs/known-issues.md. Any other failure fails this.
 add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-sim --class surges --seeds 130 --reach
-         "load: a slow link was shown" --known-bug "letter 229 stalled for 3035 ms")
+         "load: a slow link was shown")
 add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --class storms --seeds 60 --reach
          "load: packets waited" "event: starved" "event: overloaded")
 add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slow-cores --seeds 60

@@ -24,7 +24,7 @@ void Association::Resume(Wakening wakening) {
   const bool is_quiet = in_backlog ? sender_.outstanding().size() == 0 : wakening == Wakening::kSweptAsQuiet;
   repeats_left_ = is_quiet ? 2 : 3;
   repeat_at_ = kLongAgo;
-  if (context_.startup.missed_no_packets) sender_.InheritWindow();
+  if (context_.startup.hears_answers()) sender_.InheritWindow();
   if (!context_.startup.missed_no_packets) reassurance_.BeginRepeats(context_);
   if (context_.YieldsToBacklog()) heartbeats_.PostponeTrials(context_.now + kBacklogLasts);
   // These SACKs would be half of the packets of a takeover.
@@ -109,7 +109,7 @@ Outcome Association::Flush() {
 }
 
 Outcome Association::FlushWithUpkeep() {
-  const bool resuming = repeat_at_ <= context_.now;
+  const bool resuming = context_.common.lateness.Extend(repeat_at_) <= context_.now;
   if (resuming) RepeatResumption();
   if (steerer_.PollGreeting() && sends_heartbeats()) Probe(Other(context_.config.side));
   ExpireTimers();
@@ -144,7 +144,7 @@ Instant Association::deadline() const {
 }
 
 Instant Association::UpkeepDeadline() const {
-  return std::min({closer_.deadline(), reassurance_.deadline(context_), repeat_at_,
+  return std::min({closer_.deadline(), reassurance_.deadline(context_), context_.common.lateness.Extend(repeat_at_),
                    steers() ? steerer_.deadline() : kNever, sends_heartbeats() ? heartbeats_.deadline() : kNever});
 }
 

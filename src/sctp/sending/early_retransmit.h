@@ -8,15 +8,13 @@
 
 namespace hitless::sctp {
 
-// Times one early retransmission of the earliest chunk, while the peer's window holds back what is behind it.
+// Times one early retransmission of the earliest chunk, while a window holds back what is behind it.
 //
-// So little is in flight then that a loss never draws three SACKs (RFC 5827), and each would stop the whole queue for a
-// timeout. The last chunk has asked for its SACK at once, so a few round trips without progress are evidence
-// enough. A peer that has only refused the chunk gets one probe more.
+// Nothing more leaves that could draw three SACKs (RFC 5827), so a loss, or that of the last SACKs, would stop the
+// whole queue for a timeout. The last chunk has asked for its SACK at once, so a few round trips without progress are
+// evidence enough. A peer that has only refused the chunk gets one probe more.
 class EarlyRetransmit {
  public:
-  static constexpr size_t kMostChunksInFlight = 3;
-
   // Only the latest counts. One stall of the gate would inflate a smoothed value for a long time.
   void OnRoundTrip(Duration round_trip) {
     wait_ = std::chrono::ceil<Wait>(std::max<Duration>(kRoundTrips * round_trip, kLeastWait));

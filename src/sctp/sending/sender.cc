@@ -43,8 +43,8 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t b
     return Obstacle::kNone;  // RFC 9260, 7.2.4: one packet, whatever the windows say.
   }
   if (outstanding_.flight() == 0) return Obstacle::kNone;  // RFC 9260, 6.1 A: one chunk may always probe.
-  // With all of the peer's SACKs in hand, it can have little of what we take for lost. Asking would cost a round trip.
-  const bool awaits_position = position_unknown_ && !context_.startup.missed_no_packets;
+  // We have missed few of the peer's SACKs then, so little is sent twice. To ask first would cost a round trip.
+  const bool awaits_position = position_unknown_ && !context_.startup.hears_answers();
   if (awaits_position || size > PeerRoom()) return Obstacle::kPeer;
   const bool congested = outstanding_.flight(index) + size > paths_.destinations()[index].congestion.size();
   if (congested && !closing_.ignores_congestion()) return Obstacle::kCongestion;
@@ -69,14 +69,9 @@ bool Sender::Flush(Bundler& bundler) {
     paths_.Best().suspicion = Path::Suspicion::kDoubted;
     paths_.EndSteady();
   }
-  if (obstacle == Obstacle::kPeer) OnHeldByPeer();
+  const bool awaits_sack = obstacle == Obstacle::kPeer || obstacle == Obstacle::kCongestion;
+  if (awaits_sack && !position_unknown_ && !timed_out_) early_.Watch(earliest(), context_.now);
   return obstacle == Obstacle::kBurst;
-}
-
-void Sender::OnHeldByPeer() {
-  const bool is_in_doubt = position_unknown_ || timed_out_;
-  if (is_in_doubt || outstanding_.chunks_in_flight() > EarlyRetransmit::kMostChunksInFlight) return;
-  early_.Watch(earliest(), context_.now);
 }
 
 // Returns what ended the burst.

@@ -13,7 +13,7 @@ namespace hitless::sctp {
 // and 7).
 //
 // A successor knows only that chunks under the horizon may have been sent. It sends the earliest of them alone, asking
-// for a SACK at once, and goes on from what that SACK says.
+// for a SACK at once, and goes on from what that SACK says. One that hears all answers does not wait for that.
 class Sender {
  public:
   Sender(Context& context, const Tcb& tcb, Paths& paths);
@@ -51,7 +51,7 @@ class Sender {
 
   // Sends the successor's probe again, if no SACK has come.
   void RepeatProbe();
-  // For a successor that has missed no packet, as it wakes the association.
+  // For a successor that hears all answers, as it wakes the association.
   void InheritWindow();
   // The peer may have been SACKing to the dead address because it thought ours dead too. Our answer will revive it.
   void OnPeerHeartbeat();
@@ -82,7 +82,6 @@ class Sender {
   bool HasRoomForPacket(size_t destination) const;
   void NoteSent(Tsn tsn, size_t size, const Path& path);
   void OnTimeout(size_t destination);
-  void OnHeldByPeer();
   Tsn earliest() const { return tcb_.outbound.position().acknowledged.next(); }
 
   // sender_acknowledgements.cc

@@ -77,21 +77,18 @@ void TcbTable::Erase(AssociationId id) {
   by_id_.Erase(id);
 }
 
-std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
-  std::vector<std::pair<uint64_t, AssociationId>> all;
+std::vector<TcbTable::Urgency> TcbTable::MostUrgent(size_t limit) const {
+  std::vector<Urgency> all;
   all.reserve(places_.size());
-  for (const Tcb* tcb : places_) all.emplace_back(~tcb->touched_at.value, tcb->id);
+  for (const Tcb* tcb : places_) {
+    const OutboundPosition& position = tcb->outbound.position();
+    all.push_back({position.horizon != position.next ? UINT64_MAX : tcb->touched_at.value, tcb->id});
+  }
   const auto end = all.begin() + static_cast<ptrdiff_t>(std::min(limit, all.size()));
-  std::ranges::nth_element(all, end);
-  std::sort(all.begin(), end);
-  std::vector<AssociationId> ids;
-  ids.reserve(end - all.begin());
-  for (auto latest = all.begin(); latest != end; ++latest) ids.push_back(latest->second);
-  return ids;
-}
-
-size_t TcbTable::CountTouchedAfter(uint64_t touch_count) const {
-  return std::ranges::count_if(places_, [&](const Tcb* tcb) { return tcb->touched_at.value > touch_count; });
+  std::nth_element(all.begin(), end, all.end());
+  all.erase(end, all.end());
+  std::sort(all.begin(), all.end());
+  return all;
 }
 
 void TcbTable::Index(const Tcb& tcb) {

@@ -72,9 +72,16 @@ class TcbTable {
   void Touch(Tcb& tcb) { tcb.touched_at = {++touch_count_}; }
   void Touch(Tcb& tcb, uint64_t& own) const { tcb.touched_at = {touch_count_ + ++own}; }
   void AddTouches(uint64_t count) { touch_count_ += count; }
-  std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
   uint64_t touch_count() const { return touch_count_; }
-  size_t CountTouchedAfter(uint64_t touch_count) const;
+  // The latest first. One with sends that have never left counts as touched later than any other.
+  struct Urgency {
+    uint64_t touched_at;
+    AssociationId id;
+    bool operator<(const Urgency& other) const {
+      return std::tie(other.touched_at, id) < std::tie(touched_at, other.id);
+    }
+  };
+  std::vector<Urgency> MostUrgent(size_t limit) const;
 
  private:
   // An Identity's key without the peer's port. Only this much is hashed, so one map finds by either.

@@ -27,17 +27,10 @@ TakeoverSweep::TakeoverSweep(Context& context, AssociationTable& association_tab
 
 // Not in the constructor, which the applications wait for.
 void TakeoverSweep::Begin() {
-  const TcbTable& table = context_.store.table();
-  round_ = Round::kBusy;
-  ListLatest(kBusyAssociations);
-  if (!context_.startup.missed_no_packets) return;
-  doubtful_ = std::min(table.CountTouchedAfter(context_.startup.doubtful_after), latest_first_.size());
-}
-
-void TakeoverSweep::ListLatest(size_t count) {
-  latest_first_ = context_.store.table().MostRecentlyTouched(count);
-  std::erase_if(latest_first_, [&](AssociationId id) { return id >= first_own_; });
-  listed_visited_ = 0;
+  listed_ = context_.store.table().MostUrgent(kMostListed);
+  std::erase_if(*listed_, [&](const auto& each) { return each.id >= first_own_; });
+  doubtful_ = std::ranges::count_if(
+      *listed_, [&](const auto& each) { return each.touched_at > context_.startup.doubtful_after; });
 }
 
 Instant TakeoverSweep::Step() {
@@ -45,31 +38,28 @@ Instant TakeoverSweep::Step() {
   // The turns of a takeover under load take several steps' time.
   const size_t steps = std::min<size_t>(1 + (context_.now - next_step_) / kStep, kMostStepsAtOnce);
   next_step_ = context_.now + kStep;
-  if (round_ == Round::kNone) Begin();
-  if (round_ == Round::kBusy) VisitDoubtful();
+  if (!listed_) Begin();
   const bool hurries = !context_.startup.missed_no_packets;
+  // If all are in doubt, only their DATA sets some apart.
+  const bool doubts_all = context_.startup.doubtful_after == 0;
+  if (!hurries || (doubts_all && visited_ >= kBusyAssociations)) VisitDoubtful();
   const bool yields = context_.YieldsToBacklog();
-  if (round_ != Round::kRest && listed_visited_ == latest_first_.size()) {
-    const bool has_more = round_ == Round::kBusy && context_.store.table().size() > kBusyAssociations;
-    round_ = has_more ? Round::kRecent : Round::kRest;
-    if (has_more) ListLatest(kMostListed);
-  }
-  // The announcements of the quiet must not hold up the associations that have traffic. Their own DATA is traffic too.
-  const size_t idle = yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep;
   const size_t busy = yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep;
-  if (round_ == Round::kBusy) {
-    VisitListed(steps * busy, 1, Association::Wakening::kSweptAsBusy);
-  } else if (round_ == Round::kRecent) {
-    VisitListed(steps * kQuietPerStep, kQuietPerStep / idle, Association::Wakening::kSweptAsQuiet);
+  const size_t quiet = yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep;
+  const size_t busy_end = std::min(std::max(doubts_all ? 0 : doubtful_, kBusyAssociations), listed_->size());
+  if (visited_ < busy_end) {
+    VisitListed(steps * busy, busy_end, Association::Wakening::kSweptAsBusy);
+  } else if (visited_ < listed_->size()) {
+    VisitListed(steps * quiet, listed_->size(), Association::Wakening::kSweptAsQuiet);
   } else {
-    VisitQuiet(steps * idle);
+    VisitQuiet(steps * quiet);
   }
   return next_step_;
 }
 
 void TakeoverSweep::VisitDoubtful() {
   for (size_t visits = 0; visits < kDoubtfulPerStep && doubtful_visited_ < doubtful_; ++doubtful_visited_) {
-    const Tcb* const tcb = context_.store.table().Find(latest_first_[doubtful_visited_]);
+    const Tcb* const tcb = context_.store.table().Find((*listed_)[doubtful_visited_].id);
     if (!tcb || tcb->outbound.all_acknowledged() || association_table_.Find(tcb->id)) continue;
     Visit(*tcb, Association::Wakening::kSweptAsBusy);
     ++visits;
@@ -77,12 +67,13 @@ void TakeoverSweep::VisitDoubtful() {
 }
 
 // One that traffic has woken meanwhile has spoken already.
-void TakeoverSweep::VisitListed(size_t most, size_t weight_of_idle, Association::Wakening wakening) {
-  for (size_t visits = 0; visits < most && listed_visited_ < latest_first_.size(); ++listed_visited_) {
-    const Tcb* const tcb = context_.store.table().Find(latest_first_[listed_visited_]);
-    if (!tcb || association_table_.Find(tcb->id)) continue;
-    visits += tcb->outbound.all_acknowledged() ? weight_of_idle : 1;
+void TakeoverSweep::VisitListed(size_t most, size_t end, Association::Wakening wakening) {
+  for (size_t visits = 0; visits < most && visited_ < end; ++visited_) {
+    const AssociationId id = (*listed_)[visited_].id;
+    const Tcb* const tcb = association_table_.Find(id) ? nullptr : context_.store.table().Find(id);
+    if (!tcb) continue;
     Visit(*tcb, wakening);
+    ++visits;
   }
 }
 
@@ -94,7 +85,7 @@ void TakeoverSweep::VisitQuiet(size_t most) {
       return;
     }
     walked_ = tcb->id;
-    Visit(*tcb, Association::Wakening::kSweptAsQuiet);
+    if (!association_table_.Find(tcb->id)) Visit(*tcb, Association::Wakening::kSweptAsQuiet);
   }
 }
 

@@ -28,6 +28,9 @@ struct Startup {
   bool limits_may_have_fallen = false;
   // As standby, this machine has found that these fail while its mate's work.
   Ways broken_ways;
+
+  // Whichever address of ours a peer answers to, we hear it.
+  bool hears_answers() const { return missed_no_packets || addresses_move; }
 };
 
 }  // namespace hitless::sctp

@@ -32,10 +32,16 @@ A standby whose address is withheld counts as cut off, so afterwards every peer 
 
 A new primary also said "protected" for 50 ms after its mate had given way, since its own table was a round behind. It now inherits the doubt.
 
-**What is left.** The one exposed association is not traced. A guess is that its peer came back just after a heartbeat on one path was lost. `Paths::Suspect` then asks nothing, and a path that has failed six times waits 30 s for the next.
-The probes know that the peer answers that machine, so they could prompt the heartbeat.
+## The one that stayed exposed
 
-The wait for the trial is 3.5 s of the 4.8. A held-down standby could probe from its address without holding it, and ask for a trial when that begins to work.
+Real gateways did not show it again in 500 outages, so we swept one association through 6,000 absences on virtual time. Five left it exposed for 2 to 25 s.
+In each, DATA had timed out on one path and heartbeats on the other, a little out of step. The peer came back between the two, so the DATA was answered and the heartbeat was lost.
+The answer should have prompted a heartbeat on the other path, but `Paths::Suspect` asks nothing within RTO.Min of the last one, and after six failures the next comes in 30 s.
+An answer on a failed path now asks each other failed path, unless its heartbeat left later than the answered one. None of the 6,000 is then exposed for half a second.
+
+Our first sweep had only idle associations, and found nothing: their heartbeats time out in step.
+
+**What is left.** The wait for the trial is 3.5 s of the 4.8. A held-down standby could probe from its address without holding it, and ask for a trial when that begins to work.
 An idle primary uses 55% of a core at this size. The walks over the peers and the associations are likely most of that, and have not been profiled.
 
 **Tests.** `ThousandsOfPeers.*`.

@@ -169,6 +169,19 @@ TEST_F(Stranded, PeerWhoseSacksGoToAMateThatHasLostItIsKeptToo) {
   EXPECT_TRUE(inbox().downs.empty());
 }
 
+// Until that path's next heartbeat, up to 30 s later, the association would count as exposed.
+TEST_F(Stranded, PeerThatReturnsJustAfterAHeartbeatIsAskedOnThatPathAgain) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  AnswerOnlyHeartbeatsFor(2s);
+  while (Status().reaches[0] || Status().reaches[1]) gateway.Advance(100ms);
+  gateway.sent.clear();
+  Send(1);
+  peer.Send(peer.Sack(1));
+  peer.AnswerEveryHeartbeat();
+  EXPECT_EQ(Status().reaches, (std::array{true, true}));
+}
+
 TEST_P(Paths, SackGoesBackToWhereTheDataCameFrom) {
   ConnectMultihomed();
   MaybeHandOver();

@@ -277,11 +277,11 @@ void Paths::OnAnswer(Path& path, bool to_heartbeat) {
   if (path.errors > tcb_.group.path_max_retransmissions && !NeedsProof(path)) {
     context_.log.Write(Severity::kInfo, "path_up", fmt::format("{} answers again.", NameOf(path)));
   }
-  // The peer may be back, and the other paths would take until their next heartbeat to show that.
-  if (path.errors > 1) {
-    for (Path& other : paths_) {
-      if (&other != &path && other.errors > 1) Suspect(other, Path::Suspicion::kWorthAsking);
-    }
+  // The peer may be back. Another path's heartbeat may have been lost just before that, and has a long timeout.
+  for (Path& other : paths_) {
+    if (path.errors == 0 || other.errors <= 1 || &other == &path || !IsUsable(other) || other.doubted()) continue;
+    if (!to_heartbeat || other.heartbeat_sent_at <= path.heartbeat_sent_at)
+      other.suspicion = Path::Suspicion::kWorthAsking;
   }
   // At first a SACK may be for what the predecessor has sent, and shows nothing of this path.
   if (to_heartbeat || !HasFailedSelfTest(path)) path.errors = 0;

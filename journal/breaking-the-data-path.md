@@ -43,7 +43,7 @@ tests/promises/overlap.py . OUT --set 'application="remote twins"' --script 'cra
 
 Our first script had no burst, and passed. We take it that `Deposed` then waits in the paused owner's socket, and that the burst leaves no room for it.
 
-[The proof that no design can remove this](sends-in-doubt.md#what-no-design-can-remove) does not hold. It says that the new primary and the arbiter have the same state whether or not a twin took over, but both are choices.
+[The proof that no design can remove this](sends-in-doubt.md#a-silent-owner-waits-for-the-seal) does not hold. It says that the new primary and the arbiter have the same state whether or not a twin took over, but both are choices.
 
 | who could tell the next lineage | what it takes | when it fails |
 | --- | --- | --- |
@@ -65,7 +65,7 @@ tests/promises/overlap.py . OUT --set spare=True --set poll_ms=100 --set 'config
 
 It takes a lineage that began after both were displaced. Our first two scripts lacked that, and passed.
 `spares.md` says that two spares must not have one name. It does not say that the pair's own machines count, and nothing refuses the second. A number that each disk draws, kept beside the name in the roll, would tell them apart.
-The rig should go on giving them one name until that is mended, so storms with a spare can fail by it.
+It [has since been mended](names-of-spares.md), and the rig goes on giving them one name.
 
 ## The other limit: a lost last file
 

@@ -26,8 +26,10 @@ absl::StatusOr<std::vector<FleetSpare>> ListEnlisted(const FleetOptions& options
   std::vector<FleetSpare> spares;
   for (const FleetMember& member : fleet) {
     for (auto [each, end] = enlisted->equal_range(member.name); each != end; ++each) {
-      auto known = std::ranges::find(spares, each->second.name, &FleetSpare::name);
-      if (known == spares.end()) known = spares.insert(known, {each->second.name, each->second.admin});
+      const FleetSpare spare = {pair::GivenName(each->second.name), each->second.admin};
+      auto known = std::ranges::find_if(
+          spares, [&](const FleetSpare& other) { return other.name == spare.name && other.address == spare.address; });
+      if (known == spares.end()) known = spares.insert(known, spare);
       known->pairs.insert(member.name);
     }
   }

@@ -26,7 +26,7 @@ Outcome History(const host::Config& config, Format format) {
         fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(start->at), start->at.time_since_epoch() / 1ms % 1000);
     const bool ended = record.reason == pair::Reason::kEnded;
     const Json primary = ended ? Json() : Json(config.machines.at(Index(record.primary.side)).name);
-    const std::string spare = ended ? "" : record.holders.of(record.primary.side);
+    const std::string spare = ended ? "" : pair::GivenName(record.holders.of(record.primary.side));
     const std::string why(host::arbiter::NameOf(record.reason));
     const bool inherited =
         !ended && record.reason != pair::Reason::kFirstStart && record.reason != pair::Reason::kColdStart;

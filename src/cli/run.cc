@@ -70,6 +70,7 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
 
   std::set<std::filesystem::path> visited;
   for (std::optional<pair::Spare::Place> place = host::ReadServiceNote(repertoire);; place.reset()) {
+    const pair::MachineName name = place ? host::ReadNotedName(repertoire) : repertoire.full_name();
     if (!place) place = host::FindSideWithWal(repertoire, visited);
     if (!place) {
       host::TellReady();
@@ -79,7 +80,7 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
       NoteService(repertoire, place, log);
     }
     visited.insert(repertoire.StateDirOf(place->pair));
-    const absl::StatusOr<host::Config> config = repertoire.ConfigFor(*place);
+    const absl::StatusOr<host::Config> config = repertoire.ConfigFor(*place, name);
     if (!config.ok()) return config.status();
     lookout.SetServing(place);
     const absl::StatusOr<Ending> ending = RunGateway(*config, signals, &lookout);

@@ -8,7 +8,11 @@
 namespace hitless::pair {
 
 // The name under which a machine holds a side. The machine that the side was set up with has the empty name.
+// Any other's is NAME@ADDRESS, since hosts may share a name, and not their own address on the management network.
 using MachineName = std::string;
+
+// As the operator has named it. That is all that version 2 writes.
+inline std::string GivenName(const MachineName& machine) { return machine.substr(0, machine.find('@')); }
 
 // Which machine has each side: its addresses, and its place in the record. That is one at a time.
 //

@@ -214,11 +214,12 @@ TEST_P(ArbiterTest, TheLargestRecordFits) {
   Config config = server_->ConfigFor(std::string(64, 'p'));
   const std::string address = "[2001:db8:1111:2222:3333:4444:5555:6666]:17412";
   config.machines = {{{std::string(64, 'a'), address}, {std::string(64, 'b'), address}}};
+  const std::string at = "@2001:1db8:1111:2222:3333:4444:5555:6666";
   pair::Record record = RecordOfEpoch(1);
-  record.holders.names = {std::string(64, 'c'), std::string(64, 'd')};
+  record.holders.names = {std::string(64, 'c') + at, std::string(64, 'd') + at};
   record.former = {record.lineage, record.wal};
   record.epoch_ends.stamps.assign(pair::EpochEnds::kMostKept, {Epoch{100000}, UINT64_MAX});
-  const std::vector<MachineId> machines(4, {.name = std::string(64, 'e')});
+  const std::vector<MachineId> machines(4, {.name = std::string(64, 'e') + at});
   record.roll = {Roll(std::vector<Roll::Entry>(16, {record.lineage, {{100000}, UINT64_MAX}, machines, machines})),
                  {machines.begin(), machines.begin() + 4}};
   const auto arbiter = Must(Connect(config));

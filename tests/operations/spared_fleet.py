@@ -23,12 +23,24 @@ ETCD = f"http://{OFFICE}:2379"
 PEER = "http://127.0.0.1:2380"
 
 
+class SpareMachine:
+    def __init__(self, host, name, pairs):
+        self.host, self.name, self.pairs, self.process = host, name, pairs, None
+
+    def start(self):
+        self.process = self.host.start("hitless", "spare", "--name", self.name, self.pairs)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+
 class SparedFleet:
-    def __init__(self, folder, pairs, spares, settings="", tables=""):
-        self.folder, self.settings, self.tables = folder, settings, tables
+    def __init__(self, folder, pairs, spares, settings="", tables="", spares_name=None):
+        self.folder, self.settings, self.tables, self.spares_name = folder, settings, tables, spares_name
         self.pairs = [f"pair{number}" for number in range(pairs)]
         self.spares = dict.fromkeys(f"spare{number}" for number in range(spares))  # Their own addresses.
-        self.gateways = {}
+        self.gateways, self.spare_machines = {}, {}
         self.office = Host(folder)
         self.hosts = [self.office]
 
@@ -46,7 +58,7 @@ class SparedFleet:
         await_protection(*self.gateways.values())
         for name in self.spares:
             self._start_spare(name)
-        eventually(lambda: list(self.spare_states().values()) == ["idle"] * len(self.spares))
+        eventually(lambda: [each["state"] for each in self.ask("--spares")] == ["idle"] * len(self.spares))
 
     def _add_machine(self):
         host, number = Host(self.folder, beside=self.office), len(self.hosts)
@@ -94,7 +106,8 @@ class SparedFleet:
             for folder in ("state", "run"):
                 text = text.replace(f'_dir = "{folder}"', f'_dir = "{self.folder / name / folder}"')
             (copy / "hitless.toml").write_text(text)
-        host.start("hitless", "spare", "--name", name, self.folder / name / "pairs")
+        self.spare_machines[name] = SpareMachine(host, self.spares_name or name, self.folder / name / "pairs")
+        self.spare_machines[name].start()
 
     def ask(self, *arguments):
         login = ("--endpoints", ETCD, "--user", "root", "--password-file", "root.password", "--etcd-in-clear")
@@ -108,12 +121,12 @@ class SparedFleet:
         return next((float(line.split()[-1]) for line in text.splitlines() if line.startswith(name + "{")), None)
 
     def power_off(self, place):
-        gateway = self.gateways[place]
+        gateway = (self.gateways | self.spare_machines)[place]
         self.office.shell(f"ip link set to{self.hosts.index(gateway.host)} down")
         gateway.kill()
 
     def power_on(self, place):
-        gateway = self.gateways[place]
+        gateway = (self.gateways | self.spare_machines)[place]
         self.office.shell(f"ip link set to{self.hosts.index(gateway.host)} up")
         gateway.start()
 
@@ -128,7 +141,7 @@ class SparedFleet:
         for written in (event["kv"] for line in watch.stdout for event in json.loads(line)["Events"]):
             key, value = (base64.b64decode(written.get(part, "")) for part in ("key", "value"))
             for node, spare in json.loads(value).get("held_by", {}).items() if key.endswith(b"/record") else ():
-                claims.setdefault(spare, set()).add(f"{key.decode().split('/')[3]}/{node}")
+                claims.setdefault(spare.partition("@")[0], set()).add(f"{key.decode().split('/')[3]}/{node}")
             if written["mod_revision"] >= last and key.endswith(b"/record"):
                 watch.terminate()
                 return claims

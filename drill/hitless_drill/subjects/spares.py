@@ -34,7 +34,7 @@ def is_idle(host, setting):
 
 def by_machine(record):
     """The record, with each member called by its machine, and `holders` naming the machine that has each side."""
-    holders = {side: record.get("held_by", {}).get(side, side) for side in addresses.MACHINES}
+    holders = {side: record.get("held_by", {}).get(side, side).partition("@")[0] for side in addresses.MACHINES}
     members = {
         role: record[role] and record[role] | {"side": record[role]["node"], "node": holders[record[role]["node"]]}
         for role in ("primary", "standby")

@@ -12,7 +12,8 @@ namespace {
 // A machine has one name for it in each pair, whichever side it holds.
 std::string NameOfMaintenanceBackup(const Config& config) {
   if (!config.seat || config.seat->machine.empty()) return "maintenance-node-" + config.self().name;
-  return config.seat->own_pair ? "maintenance-node-" + config.mate().name : "maintenance-spare-" + config.seat->machine;
+  return config.seat->own_pair ? "maintenance-node-" + config.mate().name
+                               : "maintenance-spare-" + pair::GivenName(config.seat->machine);
 }
 
 std::string HeadOfBlockBackup(const pair::Record& record) {

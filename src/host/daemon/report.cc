@@ -23,7 +23,8 @@ void AddRecord(const Report& report, Json& json) {
   json["standby"] = record && record->standby ? Json(name(*record->standby)) : Json();
   json["held_by"] = Json::object();
   for (const Side side : kSides) {
-    if (record && !record->holders.of(side).empty()) json["held_by"][name({side})] = record->holders.of(side);
+    if (record && !record->holders.of(side).empty())
+      json["held_by"][name({side})] = pair::GivenName(record->holders.of(side));
   }
   json["vacant"] = record && record->holders.vacant;
 }

@@ -164,7 +164,8 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
   };
   if (absl::Status status = adopt(repertoire_.PairsAsTheyAre()); !status.ok()) return status;
   const Config own = repertoire_.AdminConfig();
-  const arbiter::Machine self = {repertoire_.name(), SocketAddress(own.self().management, own.ports.admin).ToString()};
+  const arbiter::Machine self = {repertoire_.full_name(),
+                                 SocketAddress(own.self().management, own.ports.admin).ToString()};
   log_.Write(Severity::kInfo, "spare_idle",
              fmt::format("Waiting for a side, of {} pairs.", repertoire_.pairs().size()));
 
@@ -205,7 +206,7 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
 }
 
 bool Lookout::PrepareClaim(Side side, const pair::Spare::Claim& claim) {
-  const absl::StatusOr<Config> config = repertoire_.ConfigFor({claim.pair, side});
+  const absl::StatusOr<Config> config = repertoire_.ConfigFor({claim.pair, side}, repertoire_.full_name());
   absl::Status status = config.ok() ? CheckOwnership(*config) : config.status();
   if (status.ok()) status = claim_lock_.Take();
   if (status.ok()) status = WriteClaimNote(repertoire_, claim);

@@ -76,8 +76,8 @@ absl::Status Repertoire::Add(Config config) {
     const std::optional<IpAddress> address = OwnAddressBeside(config, side, pair::Network::kManagement);
     if (!address || !OwnAddressBeside(config, side, pair::Network::kLink)) continue;
     if (Serves(config.pair, side) || (side != config.node.pair.side && !CanHoldMatesAddresses(config))) continue;
-    candidate.names[Index(side)] = is_own && side == config.node.pair.side ? "" : name_;
-    if (pairs_.empty()) address_ = *address;
+    if (pairs_.empty() && !candidate.names[0]) address_ = *address;
+    candidate.names[Index(side)] = is_own && side == config.node.pair.side ? "" : full_name();
   }
   if (is_own ? !candidate.names[Index(config.node.pair.side)] : !candidate.names[0] && !candidate.names[1]) {
     return Unfit(config, fmt::format("this machine needs an address of its own on {}, in the subnets of the node's "
@@ -103,7 +103,7 @@ Seat Repertoire::SeatAt(pair::Spare::Place place) const {
 }
 
 std::vector<MachineId> Repertoire::NamesIn(size_t pair) const {
-  std::vector<MachineId> names = {{.name = name_}};
+  std::vector<MachineId> names = {{.name = full_name()}};
   if (has_own_side_ && pairs_[pair].pair == pairs_.front().pair) names.push_back({pairs_.front().node.pair.side});
   return names;
 }
@@ -128,11 +128,13 @@ std::vector<Config> Repertoire::PairsAsTheyAre() const {
   return current;
 }
 
-absl::StatusOr<Config> Repertoire::ConfigFor(pair::Spare::Place place) const {
+absl::StatusOr<Config> Repertoire::ConfigFor(pair::Spare::Place place, const pair::MachineName& claimed_as) const {
   absl::StatusOr<Config> config = ReadAgain(place.pair);
   if (!config.ok()) return config.status();
   config->node.other_names = NamesIn(place.pair);
-  return Seated(*std::move(config), SeatAt(place));
+  Seat seat = SeatAt(place);
+  if (!seat.machine.empty()) seat.machine = claimed_as;
+  return Seated(*std::move(config), seat);
 }
 
 Config Repertoire::AdminConfig(Config config) const {

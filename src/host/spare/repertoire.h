@@ -15,6 +15,7 @@ class Repertoire {
                                          const std::string& name);
 
   const std::string& name() const { return name_; }
+  pair::MachineName full_name() const { return name_ + "@" + address_.ToString(); }
   const std::vector<Config>& pairs() const { return pairs_; }  // its own first
   bool has_own_side() const { return has_own_side_; }
   const std::vector<pair::Spare::Candidate>& candidates() const { return candidates_; }
@@ -23,8 +24,8 @@ class Repertoire {
   // From the files as they are now, if those can be used: a gateway's reload may have changed the key or the arbiter.
   std::vector<Config> PairsAsTheyAre() const;
   Config PairAsItIs(size_t pair) const { return ReadAgain(pair).value_or(pairs_[pair]); }
-  // From the file as it is now, for a gateway to run with.
-  absl::StatusOr<Config> ConfigFor(pair::Spare::Place place) const;
+  // From the file as it is now, for a gateway to run with. A side is held under the name that it was claimed by.
+  absl::StatusOr<Config> ConfigFor(pair::Spare::Place place, const pair::MachineName& claimed_as) const;
   Seat SeatAt(pair::Spare::Place place) const;
   std::vector<MachineId> NamesIn(size_t pair) const;    // under which this machine may have held either side
   std::filesystem::path StateDirOf(size_t pair) const;  // on this machine, whichever side it serves

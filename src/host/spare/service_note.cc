@@ -32,9 +32,16 @@ std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire) 
   return std::nullopt;
 }
 
+pair::MachineName ReadNotedName(const Repertoire& repertoire) {
+  std::ifstream file(NotePath(repertoire));
+  std::string name;
+  if (!std::getline(std::getline(file, name), name)) return repertoire.name();
+  return pair::GivenName(name) == repertoire.name() && !file.eof() ? name : repertoire.full_name();
+}
+
 absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place) {
-  const std::string text = (place ? Line(repertoire.pairs()[place->pair], place->side) : "nothing") + "\n";
-  return ReplaceFile(NotePath(repertoire), text);
+  const std::string text = place ? Line(repertoire.pairs()[place->pair], place->side) : "nothing";
+  return ReplaceFile(NotePath(repertoire), text + "\n" + repertoire.full_name() + "\n");
 }
 
 // A folder that cannot be surveyed is left to its gateway, which says what is wrong.

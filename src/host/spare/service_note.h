@@ -11,6 +11,8 @@ namespace hitless::host {
 //
 // Without a note, a machine begins with its own side. The record overrules the note.
 std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire);
+// The name under which it holds that side. Its address may have changed since, and version 2 had none in the name.
+pair::MachineName ReadNotedName(const Repertoire& repertoire);
 absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place);
 // A side of a pair whose WAL this machine has, whatever the note says, in a folder that is not among `visited`.
 std::optional<pair::Spare::Place> FindSideWithWal(const Repertoire& repertoire,

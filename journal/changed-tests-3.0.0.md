@@ -132,3 +132,13 @@ A backend that the proxy has left now loses what it has not read, and a quarter 
 - The tests of the old rings went with them: a VLAN's frames, an interface that was down, and the fence for whole frames. The drill `packet-rings` is gone too, since every drill now has rings.
 - `test_set_aside_messages_and_retained_reads_are_all_exported` now accepts the status 1 from `mailbox export`, if that names the spools of the ended lineage. It demands the same messages. Nobody else has checked this.
 - `DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner` is now `...AndNoneOutlivesItsFinishing`. Any thread may destroy them now, so it demands instead that none is left after each `FinishDeferred`.
+
+## A silent owner waits for the seal, and spares have longer names
+
+Nobody else has checked these yet.
+
+- The simulator's ledger is **weaker** in one rule: a living writer's send is settled if another instance has released its notice from a spool. It used to demand that the writer got it too, which [is a repeat](sends-in-doubt.md#a-silent-owner-waits-for-the-seal).
+  It is stricter in two: no committed notice comes back to any writer, and no committed message comes ahead of a `Lost`, unless a disk was harmed or a machine given up.
+- `check.cc` is **weaker** in one: an unaccepted send may die with its process if its `Down` had said `sends_may_be_missing`. `test_planted_errors.py` has both sides.
+- `*WhileTheOldPrimaryIsAway` is no longer an expected failure. It waits 1.2 s where it waited 0.3 s, and goes on until the spool is read.
+- The drill and `spared_fleet.py` drop the address from the record's `held_by`. `TheLargestRecordFits` has the longer names.

@@ -2,6 +2,7 @@
 
 When a lineage ends, the library no longer returns its relayed sends, and those of its earlier ownerships, at once. It waits for the seal, leaves to the spool each one that the sealed copy had carried out, and returns only the others.
 An owner that was silent first asks the next primary whether it had been deposed, and if so it gets `Deposed` and not `Lost`.
+If nobody can tell it yet, [all that it has buffered waits for the seal too](#a-silent-owner-waits-for-the-seal).
 
 ## The problem
 
@@ -51,13 +52,31 @@ The silent owner asks for the reports together with `AskKept`, which costs one m
 
 The repeat remains for workers, and if the direct successor has died, has since succeeded someone else, reports after the question, or is offered an earlier lineage's spool. An owner that woke before the new primary began races with its twin.
 
-## What no design can remove
+## A silent owner waits for the seal
 
-*This proof [has been refuted](breaking-the-data-path.md#the-find-a-paused-twin-keeps-what-its-successor-has-committed), unless the twin and the arbiter are gone too.*
+We had called the rest a limit, by this proof. The owner, the new primary and the arbiter have the same state whether or not a twin took over while the old primary was alone. To return a send repeats it in one history, to drop it loses it in the other, and to wait breaks the order that the guide promised.
+The last step was the flaw: the order is ours to choose, and a repeat is worse. So **what the library has not given out when a silence begins is given only on the sealed copy's word** (`client::LastCopies`).
 
-A silent owner's *own* sends come back right after `Lost`, ahead of each `Down` and of `Resumed`. They are now flagged, unless the seal already shows that it was the last owner.
+| the sealed copy | its messages | its failure notices |
+| --- | --- | --- |
+| has offered them all, and shows no later owner | left to the spool | given by the library |
+| shows that it was deposed, or has been partly released by another instance | left to the spool | left to the spool, as far as the copy has carried them out |
+| lacks some, since a disk is lost or a machine was given up | given by the library, flagged | as above |
 
-Take two histories. In both, the owner hears nothing for a second, the standby has been dropped, the primary loses power and stays away, and its mate begins a new lineage. In the first, a twin took over in that second and committed a notice. In the second nothing happened.
-The owner, the new primary and the arbiter have the same state in both, and the twin may be dead. To return the send repeats it in the first. To drop it loses it in the second, if the absent machine's disk is lost.
-To wait puts it behind `Down` and `Resumed` for every program after every double failure, for as long as a machine is away, or else holds up new calls. The guide promises that order, so the flag is what is left.
-The same holds for the events that such an owner has buffered, its `Resumed` included.
+They wait in their place for up to 1 s, and not at all if `Role` says that the spool waits for a machine. So an ordinary reboot keeps the old order. After that `Lost`, each `Down` and `Resumed` go ahead, and the `Down` says what may be missing.
+Last copies then come as a spool of the library's own. Its release is recorded in the pair's log, so the pair's spool leaves those messages out.
+
+| option | outcome |
+| --- | --- |
+| A lone primary records each deposition in the arbiter. | Rejected. A twin's takeover would wait for the arbiter, and an arbiter that is wiped still needs the wait. So it adds a mechanism and removes none. |
+| Hold `Lost` back until the seal. | Rejected. New calls would wait for an absent machine. |
+| After any silence, leave all that the copy has carried out to the spool. | Rejected, though it is the least code. Every owner is silent over a cold start, so a program that reads no spools would never hear of a failed send. |
+| Give late last copies as events. | Rejected. Nothing of an ended lineage may follow `Resumed`. |
+| Set them aside in the pair. | Rejected. It needs an operator where none was needed. |
+| **Wait, in place and then aside.** | Chosen. `SendsInDoubt` became one case of it. |
+
+It mends one more repeat, which the old rule allowed and no list had: the owner is paused over the lineage's end, its twin releases its sends from the spool, and the library then gave them again. `Kept` now says whether a spool was read.
+
+**What it costs.** While a machine is away, a program hears of its failed sends only when that is back or given up. If the process ends meanwhile, its unaccepted sends go with it, and so do its last copies if that machine's disk is lost too. Both were told, by the `Down`.
+
+**What is left.** The batch that a paused owner had in hand is still a limit. And a copy remembers 512 former owners, so an instance that sleeps through more than that gets its notices again, flagged.

@@ -109,7 +109,6 @@ class Core {
   Inbox inbox_;
   EarlierSends earlier_{inbox_};
   Silences silences_;
-  LastCopies last_copies_{inbox_, silences_};
   Outage outage_;
   std::vector<Link> links_;
   std::vector<TableLoad> tables_ahead_;  // for each link, in its present term
@@ -118,6 +117,7 @@ class Core {
   std::deque<Lineage> ended_;                   // the latest that this instance has left for good
   std::deque<frame::LineageVoucher> vouchers_;  // of the latest that it has moved to
   std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
+  LastCopies last_copies_{inbox_, silences_, losses_};
   SpoolReader spools_{inbox_, losses_, last_copies_};
   AsideRequests aside_;
   Restoration restoration_;

@@ -26,7 +26,7 @@ void EarlierSends::OnDeposed() {
 
 void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
   if (std::exchange(wal_resumption_, number) == number || vouched_for) return;
-  for (SendsInDoubt::Send& send : TakeAll()) inbox_.PushOwn({std::move(send.notice), /*maybe_seen=*/true});
+  for (Inbox::Entry& notice : TakeAll()) inbox_.PushOwn({std::move(notice.event.what), /*maybe_seen=*/true});
 }
 
 void EarlierSends::Ask(Instant now, Link& primary, absl::FunctionRef<std::vector<AssociationId>()> own_queues) {
@@ -64,10 +64,10 @@ bool EarlierSends::OnSettled(Instant now, const Link& link, const frame::Settled
   return true;
 }
 
-std::vector<SendsInDoubt::Send> EarlierSends::TakeAll() {
-  std::vector<SendsInDoubt::Send> all;
+std::vector<Inbox::Entry> EarlierSends::TakeAll() {
+  std::vector<Inbox::Entry> all;
   for (auto& [key, kept] : std::exchange(sends_, {})) {
-    if (!kept.told) all.push_back({key.second, std::move(kept.notice)});
+    if (!kept.told) all.push_back({.event = {std::move(kept.notice)}, .number = key.second.value});
   }
   relayed_.TakeAll(all);
   awaited_ = {};

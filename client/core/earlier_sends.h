@@ -14,7 +14,7 @@ namespace hitless::client {
 //
 // Their associations may be another's now, so no confirmation comes unasked. The library asks the primary until each is
 // confirmed, or its notice is committed. So it keeps no more than the gateway does. If the lineage ends first, they
-// are SendsInDoubt.
+// are LastCopies.
 class EarlierSends {
  public:
   using Key = std::pair<AssociationId, RequestNumber>;
@@ -38,7 +38,7 @@ class EarlierSends {
   bool OnSettled(Instant now, const Link& link, const frame::Settled& settled, bool is_owner);
 
   // Gives each that has had no notice, and forgets them all.
-  std::vector<SendsInDoubt::Send> TakeAll();
+  std::vector<Inbox::Entry> TakeAll();
   const absl::btree_map<Key, Kept>& sends() const { return sends_; }
   RelayedSends& relayed() { return relayed_; }  // They are asked about, and taken, with these.
 

@@ -32,41 +32,58 @@ std::vector<mailbox::SpoolDigest> Inbox::SendsReturnedOf(const Lineage& lineage)
   return sends;
 }
 
-void Inbox::Push(Event event, uint64_t last_tsn) {
+void Inbox::Push(Event event, uint64_t number) {
   pushed_ = pushed_.next();
-  entries_.push_back({std::move(event), pushed_, last_tsn});
+  entries_.push_back({std::move(event), pushed_, number});
 }
 
-void Inbox::PushOwn(Event event) {
-  Push(std::move(event));
+void Inbox::PushOwn(Event event, uint64_t number) {
+  Push(std::move(event), number);
   entries_.back().own = entries_.back().is_return = true;
   returns_.back().last = last_own_ = pushed_;
 }
 
 void Inbox::LeaveMessagesToSpool() {
-  TakeBackMessages([](const Entry& entry) { return !entry.own && entry.event.As<Message>() != nullptr; });
+  TakeBack([](const Entry& entry) { return !entry.own && entry.event.As<Message>() != nullptr; });
 }
 
-// To take back only the earlier ones would put their streams out of order.
-void Inbox::LeaveLostMessagesTo(const mailbox::KeptLineage& kept) {
-  const auto is_of_it = [&](const Entry& entry) {
-    const Message* const message = entry.event.As<Message>();
-    return entry.own && message != nullptr && message->name.lineage == kept.lineage.number();
-  };
-  const auto is_lacking = [&](const Entry& entry) {
-    return is_of_it(entry) && entry.event.sequence > kept.through.value;
-  };
-  if (std::ranges::none_of(entries_, is_lacking)) TakeBackMessages(is_of_it);
+bool Inbox::IsLost(const Lineage& lineage, const Entry& entry) const {
+  const bool is_notice = entry.event.As<SendFailed>() != nullptr && (entry.event.sequence != 0 || entry.number != 0);
+  if (!is_notice && entry.event.As<Message>() == nullptr) return false;
+  const auto returns = std::ranges::find_if(returns_, [&](const Returns& each) { return entry.place <= each.last; });
+  return entry.own && returns != returns_.end() && returns->lineage == lineage;
 }
 
-void Inbox::TakeBackMessages(absl::FunctionRef<bool(const Entry&)> is_left) {
-  absl::flat_hash_set<Association> cut_short;
-  for (Entry& entry : entries_) {
-    if (is_left(entry)) cut_short.insert(entry.event.association());
-    auto* const down = std::get_if<Down>(&entry.event.what);
-    if (down != nullptr && cut_short.contains(down->association)) down->inbound_may_be_missing = true;
+bool Inbox::HasLost(const Lineage& lineage, Condition condition) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) { return IsLost(lineage, entry) && condition(entry); });
+}
+
+// The last of a lineage's own notices may go. Its Lost stays.
+std::vector<Inbox::Entry> Inbox::TakeBackLost(const Lineage& lineage, Condition condition) {
+  std::vector<Entry> taken = TakeBack([&](const Entry& entry) { return IsLost(lineage, entry) && condition(entry); });
+  for (Returns& returns : returns_) {
+    const auto later = std::ranges::upper_bound(entries_, returns.last, {}, &Entry::place);
+    if (later != entries_.begin()) returns.last = std::prev(later)->place;
   }
-  entries_.EraseIf(is_left);
+  last_own_ = returns_.back().last;
+  return taken;
+}
+
+std::vector<Inbox::Entry> Inbox::TakeBack(Condition condition) {
+  std::vector<Entry> taken;
+  absl::flat_hash_set<Association> lack_messages;
+  absl::flat_hash_set<Association> lack_notices;
+  for (Entry& entry : entries_) {
+    if (auto* const down = std::get_if<Down>(&entry.event.what)) {
+      down->inbound_may_be_missing |= lack_messages.contains(down->association);
+      down->sends_may_be_missing |= lack_notices.contains(down->association);
+    } else if (condition(entry)) {
+      (entry.event.As<Message>() != nullptr ? lack_messages : lack_notices).insert(entry.event.association());
+      taken.push_back(std::exchange(entry, {}));
+    }
+  }
+  entries_.EraseIf([](const Entry& entry) { return entry.place == Place{}; });
+  return taken;
 }
 
 void Inbox::PushLost() {
@@ -157,9 +174,13 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
   for (; !reachability_.empty() && has_room(); reachability_.pop_front()) events.push_back({reachability_.front()});
   if (is_spool_wait_due() && has_room()) events.push_back({SpoolWaits{spool_waits_told_ = spool_waits_}});
   if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
+  // A commit that names their associations may be refused, so no delivery shares their batch.
+  if (IsDoubtDue()) {
+    while (IsDoubtDue() && has_room()) events.push_back(TakeInDoubt());
+    return report_acceptance();
+  }
   const Place taken_before = taken_;
   const auto return_sends = [&] {
-    while (IsDoubtDue() && has_room()) events.push_back(TakeInDoubt());
     for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
     report_acceptance();
     if (IsWalResumptionDue() && has_room()) events.push_back({WalResumed{wal_resumption_told_ = wal_resumption()}});
@@ -184,8 +205,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
 
 bool Inbox::has_entry() const {
   if (entries_.empty()) return false;
-  const Entry& next = entries_.front();
-  return next.own ? !lost_held_ || next.event.As<Message>() == nullptr : !held_;
+  return entries_.front().own ? !lost_held_ || losses_waiting_ == 0 : !held_;
 }
 
 bool Inbox::has_uncommitted_message() const {
@@ -231,9 +251,9 @@ void Inbox::NoteTaken(const Entry& entry) {
     ++ownership_;
     if (tally_) tally_->Reset({resumed->workers == 0 ? entry.event.sequence : Tally::kAllAside});
   } else if (tally_ && entry.event.sequence != 0) {
-    tally_->OnTaken(entry.event, entry.last_tsn);
+    tally_->OnTaken(entry.event, entry.number);
   } else if (const auto* message = entry.event.As<Message>()) {
-    uncommitted_.push_back({entry.place, message->name, entry.last_tsn});
+    uncommitted_.push_back({entry.place, message->name, entry.number});
   } else if (const auto* failed = entry.event.As<SendFailed>(); failed != nullptr && entry.event.sequence != 0) {
     uncommitted_.push_back({entry.place, {}, failed->name});
   } else if (entry.event.As<Lost>()) {

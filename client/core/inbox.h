@@ -18,20 +18,29 @@ using Place = Strong<struct PlaceTag, uint64_t>;
 // What the application has yet to receive, and how far it has got. The gateway's credit bounds it.
 class Inbox {
  public:
+  struct Entry {
+    Event event;
+    Place place;
+    uint64_t number = 0;  // the TSN of a message's last fragment, or the request that the library's own notice is of
+    bool own = false;
+    bool is_return = false;  // If it is a SendFailed, it needs no commit, and no spool is to give that send again.
+  };
+  using Condition = absl::FunctionRef<bool(const Entry&)>;
+
   Inbox(bool report_acceptance, bool per_association) : report_acceptance_(report_acceptance) {
     if (per_association) tally_.emplace();
   }
 
   // What is pushed from now on is of that lineage.
   void BeginLineage(const Lineage& lineage);
-  // `last_tsn` is that of a message's last fragment.
-  void Push(Event event, uint64_t last_tsn = 0);
+  void Push(Event event, uint64_t number = 0);
   // Takes back the present lineage's messages that the application has not taken. PushLost must follow.
   void LeaveMessagesToSpool();
   // All that has been pushed is then in no mailbox any more, so it outlasts a deposition.
   void PushLost();
-  // Takes back that lineage's messages that wait ahead of a Lost, if the pair has kept them all.
-  void LeaveLostMessagesTo(const mailbox::KeptLineage& kept);
+  // These two are about the messages and the failure notices that wait with that lineage's Lost.
+  bool HasLost(const Lineage& lineage, Condition condition) const;
+  std::vector<Entry> TakeBackLost(const Lineage& lineage, Condition condition);
   // Another owner may have had the failures of the present lineage's sends.
   void FlagNotices();
   // Another instance may read the messages that wait ahead of a Lost from their spool.
@@ -39,7 +48,7 @@ class Inbox {
   // Of the present lineage: another instance may have had those up to this sequence number.
   void FlagThrough(uint64_t sequence);
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
-  void PushOwn(Event event);
+  void PushOwn(Event event, uint64_t number = 0);
   // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next
   // Resumed may have been pushed already: the new ownership could not commit it.
   void ReturnAfterLoss(SendFailed send) { returned_.push_back(std::move(send)); }
@@ -68,7 +77,7 @@ class Inbox {
   void Depose();
   // While the application is to finish what it has, or its ownership is in doubt, it gets no more deliveries.
   void HoldDeliveries(bool held) { held_ = held; }
-  void HoldLostMessages(bool held) { lost_held_ = held; }
+  void HoldLosses(bool held) { lost_held_ = held; }
 
   bool readable() const;
   // The application has yet to take some of the library's own notices, which would die with it.
@@ -95,13 +104,6 @@ class Inbox {
   Place committed() const { return committed_; }
 
  private:
-  struct Entry {
-    Event event;
-    Place place;
-    uint64_t last_tsn = 0;
-    bool own = false;
-    bool is_return = false;  // If it is a SendFailed, it needs no commit, and no spool is to give that send again.
-  };
   struct Uncommitted {
     Place place;
     MessageName name;   // all zero for a SendFailed
@@ -125,7 +127,8 @@ class Inbox {
 
   void NoteGap(Ticket through, Status status);
   Accepted NextAccepted() const;
-  void TakeBackMessages(absl::FunctionRef<bool(const Entry&)> is_left);
+  bool IsLost(const Lineage& lineage, const Entry& entry) const;
+  std::vector<Entry> TakeBack(Condition condition);
   bool has_entry() const;
   bool has_uncommitted_message() const;
   bool IsReturnDue() const;

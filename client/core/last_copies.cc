@@ -3,26 +3,87 @@
 namespace hitless::client {
 namespace {
 
-constexpr Duration kWhileSendsAreInDoubt = 50ms;
+constexpr Duration kBetweenQuestions = 50ms;
+constexpr Duration kPatienceForSeal = 1s;  // New calls wait too.
+
+bool IsMessage(const Inbox::Entry& entry) { return entry.event.As<Message>() != nullptr; }
+bool IsAny(const Inbox::Entry& /*entry*/) { return true; }
+
+std::deque<mailbox::SpoolBlock> BlocksOf(std::vector<Inbox::Entry> entries, const Introductions::All& associations) {
+  std::ranges::stable_sort(entries, {}, [](const Inbox::Entry& entry) { return entry.event.association(); });
+  std::deque<mailbox::SpoolBlock> blocks;
+  for (const Inbox::Entry& entry : entries) {
+    const Message& message = *entry.event.As<Message>();
+    const AssociationId id{message.association};
+    if (blocks.empty() || blocks.back().association.id != id) {
+      const auto known = associations.find(id);
+      blocks.push_back({.association = known != associations.end() ? known->second : sctp::AssociationInfo{.id = id}});
+    }
+    blocks.back().messages.push_back(
+        {.tsns = {{message.name.tsn}, {entry.number}},
+         .offered = true,
+         .message = {Payload(message.payload), message.payload_protocol, message.stream, message.unordered}});
+  }
+  return blocks;
+}
 
 }  // namespace
+
+// What one answer says of one ownership.
+class LastCopies::Finding {
+ public:
+  Finding(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance)
+      : is_final_(answer.is_final) {
+    for (const mailbox::KeptLineage& kept : answer.lineages) {
+      if (kept.lineage != lineage) continue;
+      through_ = std::max(through_, kept.through);
+      if (!kept.is_sealed) continue;
+      const auto* const own = kept.owners.Find(instance);
+      is_final_ = true;
+      last_request_ = own != nullptr ? own->last_request : RequestNumber{};
+      has_passed_on_ = kept.was_read || (own != nullptr && own->is_deposed);
+    }
+  }
+
+  bool is_final() const { return is_final_; }
+  // Another instance may have had its notices.
+  bool has_passed_on() const { return has_passed_on_; }
+  bool Accounts(const Inbox::Entry& entry) const {
+    return entry.event.sequence != 0 ? entry.event.sequence <= through_.value : entry.number <= last_request_.value;
+  }
+  // Messages go to the spool all or none. To leave it only the earlier ones would put their streams out of order.
+  bool IsLackingMessage(const Inbox::Entry& entry) const { return IsMessage(entry) && !Accounts(entry); }
+
+ private:
+  bool is_final_;
+  bool has_passed_on_ = false;
+  DeliveryNumber through_;
+  RequestNumber last_request_;
+};
 
 void LastCopies::OnLoss(bool was_confirmed) {
   if (!was_confirmed) return Doubt();
   if (inbox_.losses_waiting() == 0) sure_since_ = silences_.count();
 }
 
+void LastCopies::AddShared(const Lineage& lineage, mailbox::InstanceId instance, std::vector<Inbox::Entry> notices) {
+  if (!notices.empty()) batches_.push_back({lineage, instance, std::move(notices), /*is_shared=*/true});
+}
+
 void LastCopies::Doubt() {
   sure_since_.reset();
   question_.reset();
+  ask_at_ = kLongAgo;
 }
 
 void LastCopies::Flush(Instant now, Link* primary) {
-  const bool is_due = (inbox_.losses_waiting() > 0 && are_held()) || (!sends_.empty() && now >= ask_of_sends_at_);
-  if (!is_due || silences_.is_silent() || primary == nullptr) return;
+  const bool holds_loss = inbox_.losses_waiting() > 0 && are_held();
+  if ((!holds_loss && batches_.empty()) || now < ask_at_ || silences_.is_silent() || primary == nullptr) return;
   const Question due{primary, primary->generation(), silences_.count()};
   if (std::exchange(question_, due) == due) return;
-  ask_of_sends_at_ = now + kWhileSendsAreInDoubt;
+  ask_at_ = now + kBetweenQuestions;
+  if (holds_loss) patient_until_ = std::min(patient_until_, now + kPatienceForSeal);
+  is_patient_ = now < patient_until_ && primary->role().spool_waits.empty();
   const frame::AskKept question{++questions_};
   if (primary->role().revision < frame::AskKept::kRevision)
     return OnAnswer({.number = question.number, .is_final = true});
@@ -32,11 +93,52 @@ void LastCopies::Flush(Instant now, Link* primary) {
 void LastCopies::OnAnswer(const frame::Kept& answer) {
   if (!question_ || answer.number != questions_) return;
   const uint64_t silences = std::exchange(question_, std::nullopt)->silences;
-  sends_.OnAnswer(answer);
+  std::erase_if(batches_, [&](Batch& batch) { return Decide(batch, answer); });
   if (!are_held()) return;
-  for (const mailbox::KeptLineage& kept : answer.lineages) inbox_.LeaveLostMessagesTo(kept);
+  bool is_decided = true;
+  for (auto loss = losses_.end() - static_cast<ptrdiff_t>(inbox_.losses_waiting()); loss != losses_.end(); ++loss)
+    is_decided = DecideInPlace(*loss, answer) && is_decided;
+  if (!is_decided) return;
   inbox_.FlagLostMessages();
   sure_since_ = silences;
+  patient_until_ = kNever;
+}
+
+// A reading leaves out the reader's own sends, unless the library leaves those to it.
+LastCopies::Finding LastCopies::Find(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance) {
+  const Finding finding(answer, lineage, instance);
+  const auto loss = std::ranges::find(losses_, lineage, &LostOwnership::lineage);
+  if (finding.has_passed_on() && loss != losses_.end()) loss->first_request = RequestNumber{UINT64_MAX};
+  return finding;
+}
+
+bool LastCopies::DecideInPlace(const LostOwnership& loss, const frame::Kept& answer) {
+  const Finding finding = Find(answer, loss.lineage, loss.tenure.instance);
+  if (!inbox_.HasLost(loss.lineage, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))
+    inbox_.TakeBackLost(loss.lineage, IsMessage);
+  if (finding.has_passed_on()) {
+    inbox_.TakeBackLost(loss.lineage,
+                        [&](const Inbox::Entry& entry) { return !IsMessage(entry) && finding.Accounts(entry); });
+  }
+  if (finding.is_final() || !inbox_.HasLost(loss.lineage, IsAny)) return true;
+  if (is_patient_) return false;
+  batches_.push_back({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, IsAny),
+                      /*is_shared=*/false, loss.associations});
+  return true;
+}
+
+bool LastCopies::Decide(Batch& batch, const frame::Kept& answer) {
+  const Finding finding = Find(answer, batch.lineage, batch.instance);
+  if (!finding.is_final()) return false;
+  for (Inbox::Entry& entry : batch.entries) {
+    auto* const notice = std::get_if<SendFailed>(&entry.event.what);
+    const bool is_left = (batch.is_shared || finding.has_passed_on()) && finding.Accounts(entry);
+    if (notice != nullptr && !is_left) inbox_.ReturnInDoubt(batch.lineage, std::move(*notice));
+  }
+  std::erase_if(batch.entries, std::not_fn(IsMessage));
+  if (std::ranges::any_of(batch.entries, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))
+    spools_.push_back({batch.lineage, BlocksOf(std::move(batch.entries), batch.associations)});
+  return true;
 }
 
 }  // namespace hitless::client

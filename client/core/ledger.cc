@@ -258,7 +258,7 @@ void Ledger::ReportAllFailed(bool others_relay) {
   for (const AssociationId id : ids) {
     Entry& entry = entries_[id];
     std::exchange(entry.unconfirmed, {}).ForEach([&](RequestNumber number, const Outgoing& send) {
-      inbox_.PushOwn({ToSendFailed(ToMessage(id, send), number, send.context, SendOutcome::kUnknown)});
+      inbox_.PushOwn({ToSendFailed(ToMessage(id, send), number, send.context, SendOutcome::kUnknown)}, number.value);
     });
     if (IsUp(id)) {
       inbox_.PushOwn({Down{id.value, CloseReason::kGatewayFailed, /*inbound_may_be_missing=*/true,

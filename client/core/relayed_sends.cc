@@ -128,7 +128,7 @@ void RelayedSends::OnAnswer(Instant now, std::span<const frame::RelayedQueue> qu
   }
 }
 
-void RelayedSends::TakeAll(std::vector<SendsInDoubt::Send>& out) {
+void RelayedSends::TakeAll(std::vector<Inbox::Entry>& out) {
   asked_.insert(asked_.end(), turns_.begin(), turns_.end());
   for (const AssociationId id : std::exchange(asked_, {})) {
     Queue& queue = queues_.at(id);
@@ -136,7 +136,8 @@ void RelayedSends::TakeAll(std::vector<SendsInDoubt::Send>& out) {
     for (Kept& send : queue.sends) {
       if (send.told) continue;
       const RequestNumber number = sctp::RelayedNumber(send.seat, send.number);
-      out.push_back({send.number, ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown)});
+      out.push_back({.event = {ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown)},
+                     .number = send.number.value});
     }
   }
   queues_.clear();

@@ -6,7 +6,6 @@
 
 #include "core/inbox.h"
 #include "core/peer_budgets.h"
-#include "core/sends_in_doubt.h"
 #include "core/stall.h"
 
 namespace hitless::client {
@@ -34,7 +33,7 @@ class RelayedSends {
   void Ask(std::vector<AssociationId>& ids);  // appends, to a list that is at most a quarter full
   void OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues);
   // Appends each that has had no notice, and forgets them all.
-  void TakeAll(std::vector<SendsInDoubt::Send>& out);
+  void TakeAll(std::vector<Inbox::Entry>& out);
 
   Duration StallOf(AssociationId id) const { return queues_.at(id).stall.length(); }  // of one that is full
   bool empty() const { return queues_.empty(); }

@@ -42,7 +42,7 @@ void Reporter::OnDeposed(const Session& owner) {
 
 bool Reporter::IsOpen(const Lineage& lineage) const {
   return std::ranges::count(losses_, lineage, &LostOwnership::lineage) > 0 &&
-         (inbox_.HasOwnWaitingOf(lineage) || !last_copies_.sends().empty());
+         (inbox_.HasOwnWaitingOf(lineage) || !last_copies_.empty());
 }
 
 void Reporter::WatchApplication(Instant now, bool is_awaited) {

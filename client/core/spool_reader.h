@@ -17,10 +17,13 @@ namespace hitless::client {
 //
 // A release names what the application was given, and the primary's log decides it. The library asks whichever node is
 // primary, even after a deposition or in a later lineage, until one has answered.
+//
+// A spool of the library's own (see LastCopies) comes first. No other instance has it, so a twin or any worker reads it
+// too.
 class SpoolReader {
  public:
   SpoolReader(Inbox& inbox, const std::deque<LostOwnership>& losses, LastCopies& last_copies)
-      : inbox_(inbox), losses_(losses), reporter_(inbox, losses, last_copies) {}
+      : inbox_(inbox), losses_(losses), last_copies_(last_copies), reporter_(inbox, losses, last_copies) {}
 
   // Returns whether the frame was about a spool.
   bool OnFrame(const Link& link, const frame::FromGateway& frame);
@@ -28,7 +31,7 @@ class SpoolReader {
   void Flush(Instant now, std::span<Link> links, Session& session, bool reads);
   bool wants_flush() const { return has_new_release_ || wants_blocks(); }
   // While the ownership is in doubt, Read gives nothing.
-  void Hold(bool held) { is_held_ = held; }
+  void Hold(bool held) { is_held_ = held && !pass_.is_own; }
   // Its log may or may not have the open releases. Only to record them again gives a true answer.
   void OnLineageEnded(RequestNumber accepted);
   void OnOwnershipEnded();
@@ -52,6 +55,7 @@ class SpoolReader {
   // One reading, from its OpenSpool on.
   struct Pass {
     State state = State::kIdle;
+    bool is_own = false;
     const Link* link = nullptr;
     uint64_t generation = 0;  // of that link
     bool gone = false;
@@ -87,6 +91,7 @@ class SpoolReader {
     // owner's never takes effect.
     RequestNumber after;
     bool is_last = false;                 // of its reading
+    bool is_own = false;                  // as that was
     bool is_carried = false;              // as in frame::ReleaseSpool
     bool is_followed_by_failure = false;  // The application waits for a later one, which was never asked.
     const Link* link = nullptr;           // where it was last asked, if anywhere
@@ -105,6 +110,7 @@ class SpoolReader {
   void OnOutcome(bool holds);
   void FlushRelease(Link* link, const Session& session);
   void FlushPass(Instant now, Link* link, Session& owner);
+  void OpenOwn();
   void Announce(const Session& owner);
   void Close();
   bool wants_blocks() const;
@@ -117,6 +123,7 @@ class SpoolReader {
 
   Inbox& inbox_;
   const std::deque<LostOwnership>& losses_;
+  LastCopies& last_copies_;
 
   Reporter reporter_;
   std::pair<Lineage, Instant> served_since_;  // as far as this library knows

@@ -184,8 +184,12 @@ bool Coordinator::Advance(Asked& asked, const frame::AskKept& question, const Si
   const bool are_all_sealed = decisions_.are_all_sealed || !situation.is_concerned;
   frame::Kept kept{.number = question.number, .is_final = term_ && situation.has_listed_all && are_all_sealed};
   for (const mailbox::Seal& seal : std::span(seals_.all()).last(std::min(seals_.all().size(), seals_.kLatest))) {
-    if (const mailbox::Seal::Share* const share = seal.Find(asked.application))
-      kept.lineages.push_back({seal.lineage, share->offered, share->owners, /*is_sealed=*/true});
+    const mailbox::Seal::Share* const share = seal.Find(asked.application);
+    if (share == nullptr) continue;
+    const bool has_releases =
+        situation.store != nullptr && !situation.store->releases().Of(asked.application, seal.lineage).empty();
+    kept.lineages.push_back({seal.lineage, share->offered, share->owners, /*is_sealed=*/true,
+                             /*was_read=*/!share->is_empty && (seal.is_released || has_releases)});
   }
   for (const auto& [application, lineage] : unsealed_) {
     if (application == asked.application) kept.lineages.push_back(lineage);

@@ -6,6 +6,7 @@ namespace {
 
 using ::testing::HasSubstr;
 using ::testing::Not;
+using ::testing::StartsWith;
 
 // "one" waits in the owner's library.
 class SilentOwner : public Spools {
@@ -25,6 +26,20 @@ class SilentOwner : public Spools {
     owner.silent = true;
     ColdStart();
     Run(1s);
+  }
+  // Returns the log that is away.
+  Bytes WakeWithoutTheOldPrimary() {
+    Bytes wal = a().replica->log;
+    b().more_to_come = true;
+    PauseOverTheLineagesEnd();
+    Wake();
+    Run(1200ms);
+    return wal;
+  }
+  void EndTheWait(const Bytes& wal = {}) {
+    if (!wal.empty()) b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+    b().more_to_come = false;
+    Run(600ms);
   }
   DeliveryNumber offered() { return a().replica->mailboxes.PositionOf("app").offered; }
 
@@ -125,17 +140,115 @@ TEST_F(OwnerWhoseTwinHasTakenOver, DoesNotGetASendBackWhoseNoticeThatHasCommitte
   EXPECT_THAT(owner.Drain(), ElementsAre("deposed", "resumed ''"));
 }
 
-// Only the absent machine knows of the deposition: the arbiter is not told, nor would a living twin be asked.
-// Fails with: it has come twice
-TEST_F(OwnerWhoseTwinHasTakenOver, KnownBugDoesNotGetThatSendBackWhileTheOldPrimaryIsAway) {
+// Only the absent machine knows of the deposition.
+TEST_F(OwnerWhoseTwinHasTakenOver, DoesNotGetThatSendBackWhileTheOldPrimaryIsAway) {
   owner.silent = true;
   HaveAllCommittedBy(StartOwner({.auto_commit = false}));
-  b().more_to_come = true;
-  ColdStart();
+  const Bytes wal = WakeWithoutTheOldPrimary();
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "down 1 inbound? sends?", "resumed ''"));
+  EndTheWait(wal);
+  EXPECT_THAT(owner.Drain(), ElementsAre("spooled 'has all'"));
+  EXPECT_THAT(Read(), IsEmpty());
+}
+
+TEST_F(OwnerWhoseTwinHasTakenOver, GetsFromTheSpoolWhatThatHasNotCommitted) {
+  owner.silent = true;
+  Kill(StartOwner({.auto_commit = false}));
+  const Bytes wal = WakeWithoutTheOldPrimary();
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "down 1 inbound? sends?", "resumed ''"));
+  EndTheWait(wal);
+  EXPECT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
+}
+
+TEST_F(SilentOwner, GetsItsSendsBackOnceTheSealShowsNoLaterOwner) {
+  const Bytes wal = WakeWithoutTheOldPrimary();
+  owner.Drain();
+  EndTheWait(wal);
+  EXPECT_THAT(owner.Receive(), ElementsAre("unknown accepted (seen?)"));
+  Run(200ms);
+  EXPECT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
+}
+
+TEST_F(SilentOwner, GetsThemInABatchOfTheirOwn) {
+  WakeWithoutTheOldPrimary();
+  owner.Drain();
+  b().replica->Open();
+  EndTheWait();
+  EXPECT_THAT(owner.Receive(), ElementsAre("unknown accepted (seen?)"));
+  EXPECT_THAT(owner.Receive(), ElementsAre(StartsWith("up")));
+}
+
+TEST_F(SilentOwner, GetsTheLastCopiesAsASpoolIfTheSealLacksThem) {
+  WakeWithoutTheOldPrimary();
+  owner.Drain();
+  EndTheWait();
+  EXPECT_THAT(owner.Receive(), ElementsAre("unknown accepted (seen?)"));
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
+  EXPECT_EQ(status, Status::kEndOfSpool);
+  Release();
   Run(600ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+}
+
+// The older copy that is sealed has the first of them too.
+TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
+  const Bytes older = a().replica->log;
+  a().replica->Arrive(id, "two");
+  Run();
+  owner.silent = b().more_to_come = true;
+  ColdStart();
+  Application& twin = StartOwner({.auto_commit = false});
+  Wake();
+  Run(1200ms);
+  owner.Drain();
+  EndTheWait(older);
+  owner.Drain();
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+  Release();
+  Run(600ms);
+  application = &twin;
+  twin.Drain();
+  EXPECT_THAT(Read(), IsEmpty());
+}
+
+TEST_F(SilentOwner, KeepsTheOrderOfItsNoticesIfTheSealComesSoon) {
+  const Bytes wal = a().replica->log;
+  b().more_to_come = true;
+  PauseOverTheLineagesEnd();
+  Wake();
+  Run(200ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+  EndTheWait(wal);
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "unknown accepted (seen?)", "down 1 inbound?", "resumed ''"));
+}
+
+TEST_F(SilentOwner, DoesNotWaitWithNewCallsForAMachineThatIsAway) {
+  b().more_to_come = true;
+  b().awaited_machines = {"a"};
+  PauseOverTheLineagesEnd();
+  Wake();
+  Run(20ms);
+  EXPECT_THAT(owner.Drain(), Contains("resumed ''"));
+}
+
+TEST_F(SilentOwner, DoesNotGetASendBackThatItsTwinHasReleasedFromTheSpool) {
+  const Bytes wal = a().replica->log;
+  PauseOverTheLineagesEnd();
+  application = &StartOwner({.auto_commit = false});
+  SpoolOnPrimary(wal, /*exact=*/false);
+  Run(2s);
+  application->Drain();
+  ASSERT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
+  Release();
   Wake();
   Run(300ms);
-  EXPECT_THAT(owner.Drain(), Not(Contains(HasSubstr("accepted")))) << "it has come twice";
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "down 1 inbound? sends?"));
 }
 
 TEST_F(OwnerWhoseTwinHasTakenOver, IsNotToldOfAnOwnershipThatItHadNotTaken) {

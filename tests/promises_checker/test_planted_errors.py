@@ -22,7 +22,7 @@ Record = collections.namedtuple("Record", "time id aux conn len hash stream flag
 SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, LOST, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 10, 11, 13
 OPENING, RULE_BROKEN, SPOOL_RELEASED, EXITED_IN_ORDER, COMMIT_SEEN, WRITE_SEEN = 21, 24, 25, 26, 27, 28
 WIRE_ACK, SPOOLED = 14, 18
-MAYBE_SEEN, LATE, NEVER_SENT, FRESH = 1, 2, 4, 32
+MAYBE_SEEN, LATE, NEVER_SENT, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 16, 32
 WHOLE_MESSAGE, FROM_GATEWAY = 3, 64
 CRASHED, STOPPED = 1, 2
 UP_TWICE = 1
@@ -315,9 +315,10 @@ def test_a_relayed_send_comes_back_to_its_sender_too_only_at_a_loss(sender, hold
 
 @pytest.mark.parametrize(
     "is_relayed, then, is_lost",
-    [(True, "dies", False), (False, "dies", True), (True, "is told", False), (True, "lives", True)],
+    [(True, "dies", False), (False, "dies", True), (True, "is told", False), (True, "lives", True)]
+    + [(False, "is warned and dies", False), (False, "is warned", True)],
 )
-def test_an_unaccepted_send_may_wait_for_the_seal_only_if_it_is_relayed(is_relayed, then, is_lost):
+def test_an_unaccepted_send_may_wait_for_the_seal_only_if_it_is_relayed_or_that_is_told(is_relayed, then, is_lost):
     run = Run()
     run.mode = "worker"
     for log in "worker1", "worker2":
@@ -328,12 +329,14 @@ def test_an_unaccepted_send_may_wait_for_the_seal_only_if_it_is_relayed(is_relay
     run.add(sender, COMMIT, aux=1)
     for log in "worker1", "worker2":
         run.add(log, LOST)
+    if "is warned" in then:
+        run.add(sender, DOWN, aux=6, flags=SENDS_MAY_BE_MISSING)
     run.resume(sender, hash=1, flags=FRESH)
     if then == "is told":  # No commit follows before the next generation.
         run.message(sender, SEND_FAILED, number, flags=MAYBE_SEEN)
-    if then != "dies":
+    if "dies" not in then:
         run.add(sender, DEPOSED)
-    run.resume("worker3" if then == "dies" else sender, hash=2, flags=FRESH)
+    run.resume("worker3" if "dies" in then else sender, hash=2, flags=FRESH)
     assert ("out_never_accepted" in run.findings()) == is_lost
 
 

@@ -270,7 +270,7 @@ struct Down {
   Association association = 0;
   CloseReason reason = CloseReason::kShutdown;
   bool inbound_may_be_missing = false;  // acknowledged data was not delivered, or the last messages skipped one
-  bool sends_may_be_missing = false;    // an earlier instance's sends may have failed, and cannot be listed
+  bool sends_may_be_missing = false;    // some may have failed that are not listed: an earlier instance's, or see Lost
   // With kPeerAborted, the first cause in the ABORT (RFC 9260, 3.3.10); zero if it had none. For 12, an abort by the
   // peer's application, the information is that application's reason. Only the first 512 bytes are kept.
   uint16_t abort_cause = 0;
@@ -327,6 +327,7 @@ struct Deposed {};
 // that no Commit covered come again from the spool. Lost is never in one batch with the messages before it.
 // A worker that is between two generations gets it after its Deposed, and then nothing more.
 // Relayed sends, and those from before a Deposed, come with the spool. If that lacks one, it comes when that is clear.
+// So does any other while the spool waits for a machine. Its Down then says that sends may be missing.
 // With twins or workers only an accepted commit is sure: another instance may have taken over unheard of, and have the
 // same.
 struct Lost {};

@@ -253,14 +253,15 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
   if (reaches_peer ? !shared_.batch.HasRoom(peer_.id) : Lacks(shared_.listing.has_room())) return Flow::kWaits;
   if (hides_restart_) exec::SetWatchdogsOriginState(message.payload, transcript_.origin_state());
   if (replay_) {
-    using enum exec::Replay::Verdict;
+    using enum exec::Replay::Treatment;
     is_changed_ = true;
-    const exec::Replay::Verdict verdict = replay_->OnWritten(message.payload, message.payload_protocol, message.stream);
+    const exec::Replay::Treatment treatment =
+        replay_->OnWritten(message.payload, message.payload_protocol, message.stream);
     const bool keeps_state = shared_.settings.on_move == OnMove::kKeep;
-    if (verdict == kFailed) GiveUp("its new backend has rejected the opening exchange");
-    if (verdict == kChanged && !keeps_state)
+    if (treatment == kFailed) GiveUp("its new backend has rejected the opening exchange");
+    if (treatment == kChanged && !keeps_state)
       GiveUp("its new backend serves other identities or areas than it was told");
-    if (verdict != kPass) return Flow::kPassed;
+    if (treatment != kPass) return Flow::kPassed;
   }
   // A backend that we leave announces the loss of its other peers, which are only moving too. They may be a step ahead.
   const bool is_left = leaving_ != Leaving::kNo || (chosen_ && chosen_->sheds_peers());

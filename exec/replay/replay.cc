@@ -76,30 +76,30 @@ void Replay::Advance() {
   }
 }
 
-Replay::Verdict Replay::OnWritten(ByteView payload, uint32_t payload_protocol, uint16_t stream) {
-  if (done() && !quiet_ && news_.empty()) return Verdict::kPass;
+Replay::Treatment Replay::OnWritten(ByteView payload, uint32_t payload_protocol, uint16_t stream) {
+  if (done() && !quiet_ && news_.empty()) return Treatment::kPass;
   if (quiet_ && watchdog_answer_ && IsWatchdogRequest(payload)) return OnWatchdog(payload);
   const Move move = Classify(protocol_, payload);
   peer_doubts_ |= move.kind == Move::Kind::kDoubt;
   if (move.kind == Move::Kind::kAnnouncement)
     return OnAnnouncement(move, {{payload.begin(), payload.end()}, payload_protocol, stream});
   const bool is_answer = move.kind == Move::Kind::kAcceptance || move.kind == Move::Kind::kRejection;
-  if ((move.kind != Move::Kind::kRequest && !is_answer) || done()) return Verdict::kPass;
+  if ((move.kind != Move::Kind::kRequest && !is_answer) || done()) return Treatment::kPass;
   is_of_relay_ |= protocol_ == Protocol::kDiameter && IsOfRelay(payload);
-  const Verdict verdict = move.kind == Move::Kind::kRequest ? OnRequest(move, payload) : OnAnswer(move);
+  const Treatment treatment = move.kind == Move::Kind::kRequest ? OnRequest(move, payload) : OnAnswer(move);
   Advance();
   const uint32_t introduction = IntroductionIn(protocol_, payload);
   const bool has_changed = introduction != 0 && introduction_ != 0 && introduction != introduction_;
-  return verdict == Verdict::kSwallow && has_changed ? Verdict::kChanged : verdict;
+  return treatment == Treatment::kSwallow && has_changed ? Treatment::kChanged : treatment;
 }
 
-Replay::Verdict Replay::OnAnnouncement(const Move& move, Letter letter) {
-  if (move.reassures) return quiet_ && !peer_doubts_ ? Verdict::kSwallow : Verdict::kPass;
+Replay::Treatment Replay::OnAnnouncement(const Move& move, Letter letter) {
+  if (move.reassures) return quiet_ && !peer_doubts_ ? Treatment::kSwallow : Treatment::kPass;
   std::erase_if(news_, [&](const auto& each) { return each.keys == move.keys; });
-  if (!quiet_ || IsRan(protocol_)) return Verdict::kPass;
+  if (!quiet_ || IsRan(protocol_)) return Treatment::kPass;
   const auto told = std::ranges::find(told_, move.keys, &Announced::keys);
   if (told == told_.end() || told->state != move.state) news_.push_back({move.keys, std::move(letter)});
-  return Verdict::kSwallow;
+  return Treatment::kSwallow;
 }
 
 std::vector<Letter> Replay::TakeNews() {
@@ -109,12 +109,12 @@ std::vector<Letter> Replay::TakeNews() {
   return news;
 }
 
-Replay::Verdict Replay::OnRequest(const Move& move, ByteView payload) {
+Replay::Treatment Replay::OnRequest(const Move& move, ByteView payload) {
   const auto step = std::ranges::find_if(left_, [&](const Step& each) {
     return each.asker == Party::kProgram && each.procedure == move.procedure &&
            (move.keys.empty() || move.keys == each.keys);
   });
-  if (step == left_.end()) return Verdict::kPass;
+  if (step == left_.end()) return Treatment::kPass;
   if (step->from_peer.empty()) {
     asked_again_.emplace_back(payload.begin(), payload.end());
   } else {
@@ -122,37 +122,37 @@ Replay::Verdict Replay::OnRequest(const Move& move, ByteView payload) {
     due_.insert(due_.end(), step->from_peer.begin(), step->from_peer.end());
   }
   left_.erase(step);
-  return Verdict::kSwallow;
+  return Treatment::kSwallow;
 }
 
-Replay::Verdict Replay::OnAnswer(const Move& move) {
+Replay::Treatment Replay::OnAnswer(const Move& move) {
   Pending& step = left_.front();
   if (!awaits_answer_ || (move.procedure != step.procedure && move.procedure != Move::kAnyProcedure)) {
-    return Verdict::kPass;
+    return Treatment::kPass;
   }
   if (move.kind == Move::Kind::kRejection && step.as_asked) {
     due_.emplace_back(step.from_peer.front()).payload = *std::exchange(step.as_asked, std::nullopt);
-    return Verdict::kSwallow;
+    return Treatment::kSwallow;
   }
   // The keys may be the program's own choice, as with M3UA's registration. The peer goes on using the old ones.
   const bool same_keys = move.keys.empty() || step.keys.empty() || std::ranges::includes(step.keys, move.keys);
-  if (move.kind == Move::Kind::kRejection || !same_keys) return Verdict::kFailed;
+  if (move.kind == Move::Kind::kRejection || !same_keys) return Treatment::kFailed;
   if (protocol_ == Protocol::kDiameter && step.effect == Move::Effect::kOpen && !step.from_peer.empty()) {
     watchdog_answer_ = step.from_peer.front();
     watchdog_answer_->payload = WatchdogAnswerOf(step.from_peer.front().payload);
   }
   left_.erase(left_.begin());
   awaits_answer_ = false;
-  return Verdict::kSwallow;
+  return Treatment::kSwallow;
 }
 
 // Over SCTP, a request could overtake the capabilities answer on another stream. So a node that has accepted a peer
 // sends it a watchdog, and routes nothing to it until it hears from it. That watchdog is part of the opening exchange.
 // The peer's own answer would come only behind the data that has waited for this replay.
-Replay::Verdict Replay::OnWatchdog(ByteView request) {
+Replay::Treatment Replay::OnWatchdog(ByteView request) {
   due_.push_back(*std::exchange(watchdog_answer_, std::nullopt));
   ReaddressDiameter(request, due_.back().payload);
-  return Verdict::kSwallow;
+  return Treatment::kSwallow;
 }
 
 void Replay::OnArriving(Bytes& payload) {

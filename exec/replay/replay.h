@@ -9,7 +9,7 @@ namespace hitless::exec {
 // Plays the peer's part of a transcript to a new program, and says which of its messages the peer must not see.
 class Replay {
  public:
-  enum class Verdict {
+  enum class Treatment {
     kPass,
     kSwallow,
     kFailed,   // the program has rejected what its predecessor accepted
@@ -21,7 +21,7 @@ class Replay {
 
   // What the program is to read now.
   std::vector<Letter> TakeDue() { return std::exchange(due_, {}); }
-  Verdict OnWritten(ByteView payload, uint32_t payload_protocol = 0, uint16_t stream = 0);
+  Treatment OnWritten(ByteView payload, uint32_t payload_protocol = 0, uint16_t stream = 0);
   // For each live message, before the program gets it.
   void OnArriving(Bytes& payload);
   // From now on the program's announcements are news to the peer.
@@ -72,10 +72,10 @@ class Replay {
   bool HasYetToUnset(uint8_t topic, uint32_t key) const;
   void PutRegistrationsFirst();
   void Advance();
-  Verdict OnAnnouncement(const Move& move, Letter letter);
-  Verdict OnRequest(const Move& move, ByteView payload);
-  Verdict OnAnswer(const Move& move);
-  Verdict OnWatchdog(ByteView request);
+  Treatment OnAnnouncement(const Move& move, Letter letter);
+  Treatment OnRequest(const Move& move, ByteView payload);
+  Treatment OnAnswer(const Move& move);
+  Treatment OnWatchdog(ByteView request);
 
   Protocol protocol_ = Protocol::kNone;
   std::vector<Pending> left_;

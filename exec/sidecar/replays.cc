@@ -132,13 +132,13 @@ bool Replays::Swallow(Association& association, Write& write) {
   if (const uint32_t state = association.transcript.origin_state(); state != 0 && hides_restart)
     SetWatchdogsOriginState(write.payload, state);
   const bool was_replaying = association.is_replaying();
-  const Replay::Verdict verdict =
+  const Replay::Treatment treatment =
       association.replay->OnWritten(write.payload, ntohl(write.info.sinfo_ppid), write.info.sinfo_stream);
-  if (verdict == Replay::Verdict::kPass) return false;
+  if (treatment == Replay::Treatment::kPass) return false;
   ++context_.counters.answers_withheld;
-  if (verdict == Replay::Verdict::kFailed) {
+  if (treatment == Replay::Treatment::kFailed) {
     Fail(association, "has rejected what its predecessor accepted");
-  } else if (verdict == Replay::Verdict::kChanged && context_.settings.on_succession != OnSuccession::kKeep) {
+  } else if (treatment == Replay::Treatment::kChanged && context_.settings.on_succession != OnSuccession::kKeep) {
     context_.resets.Close(association, "was told of other identities or areas than this program serves");
   } else if (was_replaying) {
     if (context_.sockets.held.empty()) held_since_ = Now();

@@ -9,7 +9,6 @@ constexpr size_t kConnectionBacklog = 16 * kMiB;
 
 // A link that carries this much is moving, though it may take long over one batch.
 constexpr size_t kPiece = 32 * kKiB;
-constexpr Duration kLongestPiece = 250ms;
 
 // A snapshot has so much in flight that even then most of its batches wait for some loss.
 constexpr double kNoticeableLoss = 0.0002;

@@ -6,7 +6,7 @@ namespace hitless::exec {
 namespace {
 
 using enum Party;
-using Verdict = Replay::Verdict;
+using Treatment = Replay::Treatment;
 using Messages = std::vector<Bytes>;
 
 void Put(Bytes& to, uint32_t number, int size) {
@@ -116,7 +116,7 @@ class Succession : public ::testing::Test {
       Bytes answer = asked.emplace_back(due.at(0));
       if (protocol == Protocol::kNgap) answer[0] = 0x20;
       if (protocol == Protocol::kM3ua) answer[3] += answer[2] == 3 ? 3 : answer[2] == 4 ? 2 : 1;
-      EXPECT_EQ(replay.OnWritten(answer), Verdict::kSwallow);
+      EXPECT_EQ(replay.OnWritten(answer), Treatment::kSwallow);
     }
     EXPECT_TRUE(replay.done());
     return asked;
@@ -154,19 +154,19 @@ TEST_F(Succession, AspIsBroughtUpStepByStepAndThePeerHearsNothingOfIt) {
 
   Replay replay(transcript);
   EXPECT_EQ(Due(replay), Messages{kUp});
-  EXPECT_EQ(replay.OnWritten(kUpAck), Verdict::kSwallow);
-  EXPECT_EQ(replay.OnWritten(kAsInactive), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kUpAck), Treatment::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kAsInactive), Treatment::kSwallow);
   EXPECT_EQ(Due(replay), Messages{Active({1})});
   EXPECT_FALSE(replay.done());
-  EXPECT_EQ(replay.OnWritten(ActiveAck({1})), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(ActiveAck({1})), Treatment::kSwallow);
   EXPECT_TRUE(replay.done());
-  EXPECT_EQ(replay.OnWritten(kAsActive), Verdict::kSwallow);
-  EXPECT_EQ(replay.OnWritten(kData), Verdict::kPass);
+  EXPECT_EQ(replay.OnWritten(kAsActive), Treatment::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kData), Treatment::kPass);
 
   Bytes live = Inactive({1});
   replay.OnArriving(live);
-  EXPECT_EQ(replay.OnWritten(InactiveAck({1})), Verdict::kPass);
-  EXPECT_EQ(replay.OnWritten(kAsInactive), Verdict::kPass);
+  EXPECT_EQ(replay.OnWritten(InactiveAck({1})), Treatment::kPass);
+  EXPECT_EQ(replay.OnWritten(kAsInactive), Treatment::kPass);
 }
 
 // As when DATA has come just before the ASP Active, and draws Unexpected Message.
@@ -185,8 +185,8 @@ TEST_F(Succession, ProgramsRequestOutlastsAnErrorAboutAnotherMessage) {
   Asks(kProgram, Active({1}), M3ua(0x0000));
   Says(kPeer, ActiveAck({1}));
   Replay replay(transcript);
-  EXPECT_EQ(replay.OnWritten(kUp), Verdict::kSwallow);
-  EXPECT_EQ(replay.OnWritten(Active({1})), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kUp), Treatment::kSwallow);
+  EXPECT_EQ(replay.OnWritten(Active({1})), Treatment::kSwallow);
   EXPECT_EQ(Due(replay), (Messages{kUpAck, ActiveAck({1})}));
 }
 
@@ -233,20 +233,20 @@ TEST_F(Succession, RequestThatThePredecessorLeftUnansweredIsAnsweredToThePeer) {
   Says(kPeer, Active({1}));
   Replay replay(transcript);
   Due(replay);
-  EXPECT_EQ(replay.OnWritten(kUpAck), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kUpAck), Treatment::kSwallow);
   EXPECT_EQ(Due(replay), Messages{Active({1})});
-  EXPECT_EQ(replay.OnWritten(ActiveAck({1})), Verdict::kPass);
-  EXPECT_EQ(replay.OnWritten(kAsActive), Verdict::kPass);
+  EXPECT_EQ(replay.OnWritten(ActiveAck({1})), Treatment::kPass);
+  EXPECT_EQ(replay.OnWritten(kAsActive), Treatment::kPass);
 }
 
 TEST_F(Succession, ReplayFailsIfTheProgramRejectsOrRegistersAnotherContext) {
   Asks(kPeer, kUp, kUpAck);
   Asks(kPeer, M3ua(0x0901), Registered(7));
-  EXPECT_EQ(Replay(transcript).OnWritten(M3ua(0x0000)), Verdict::kFailed);
+  EXPECT_EQ(Replay(transcript).OnWritten(M3ua(0x0000)), Treatment::kFailed);
   for (const uint32_t context : {7, 8}) {
     Replay replay(transcript);
     replay.OnWritten(kUpAck);
-    EXPECT_EQ(replay.OnWritten(Registered(context)), context == 7 ? Verdict::kSwallow : Verdict::kFailed);
+    EXPECT_EQ(replay.OnWritten(Registered(context)), context == 7 ? Treatment::kSwallow : Treatment::kFailed);
   }
 }
 
@@ -256,7 +256,7 @@ TEST_F(Succession, RegistrationIsReplayedWithTheContextThatThePeerWasGiven) {
     Asks(kPeer, Register({{1, 0}}), Results({{1, 7}}, status));
     Replay replay(transcript);
     EXPECT_EQ(Due(replay), Messages{Register({{1, 7}})});
-    EXPECT_EQ(replay.OnWritten(Results({{1, 7}})), Verdict::kSwallow);
+    EXPECT_EQ(replay.OnWritten(Results({{1, 7}})), Treatment::kSwallow);
     EXPECT_TRUE(replay.done());
   }
 }
@@ -266,7 +266,7 @@ TEST_F(Succession, EachOfSeveralKeysKeepsItsOwnContext) {
   Asks(kPeer, Register({{1, 0}, {2, 0}}), Results({{1, 5}, {2, 6}}));
   Replay replay(transcript);
   EXPECT_EQ(Due(replay), (Messages{Register({{1, 9}, {2, 0}, {3, 4}})}));
-  EXPECT_EQ(replay.OnWritten(Results({{1, 9}, {2, 0}, {3, 4}})), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(Results({{1, 9}, {2, 0}, {3, 4}})), Treatment::kSwallow);
   EXPECT_EQ(Due(replay), (Messages{Register({{1, 5}, {2, 6}})}));
 }
 
@@ -275,9 +275,9 @@ TEST_F(Succession, ProgramThatRefusesANamedContextIsAskedAsThePeerDid) {
   for (const uint32_t context : {7, 8, 0}) {
     Replay replay(transcript);
     Due(replay);
-    EXPECT_EQ(replay.OnWritten(Results({{1, 0}})), Verdict::kSwallow);
+    EXPECT_EQ(replay.OnWritten(Results({{1, 0}})), Treatment::kSwallow);
     EXPECT_EQ(Due(replay), Messages{Register({{1, 0}})});
-    EXPECT_EQ(replay.OnWritten(Results({{1, context}})), context == 7 ? Verdict::kSwallow : Verdict::kFailed);
+    EXPECT_EQ(replay.OnWritten(Results({{1, context}})), context == 7 ? Treatment::kSwallow : Treatment::kFailed);
   }
 }
 
@@ -310,10 +310,10 @@ TEST_F(Succession, ProgramThatIsAnAspGetsThePeersOldAnswersAndAnnouncements) {
 
   Replay replay(transcript);
   EXPECT_EQ(Due(replay), Messages{});
-  EXPECT_EQ(replay.OnWritten(kUp), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kUp), Treatment::kSwallow);
   EXPECT_EQ(Due(replay), (Messages{kUpAck, kAsInactive}));
-  EXPECT_EQ(replay.OnWritten(Active({2})), Verdict::kPass);
-  EXPECT_EQ(replay.OnWritten(Active({1})), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(Active({2})), Treatment::kPass);
+  EXPECT_EQ(replay.OnWritten(Active({1})), Treatment::kSwallow);
   EXPECT_EQ(Due(replay), (Messages{ActiveAck({1}), kAsActive}));
   EXPECT_TRUE(replay.done());
 }
@@ -338,7 +338,7 @@ TEST_F(Succession, StateThatIsNotOnRecordIsAnnouncedAfterTheReplay) {
   Says(kProgram, kAsActive);
   Replay replay(transcript);
   for (const Bytes& each : {kUpAck, kAsInactive, all_inactive, kAsActive, second_active}) {
-    EXPECT_EQ(replay.OnWritten(each), Verdict::kSwallow);
+    EXPECT_EQ(replay.OnWritten(each), Treatment::kSwallow);
   }
   replay.EndQuiet();
   EXPECT_EQ(replay.TakeNews(), (std::vector<Letter>{{all_inactive}, {second_active}}));
@@ -354,14 +354,14 @@ TEST_F(Succession, DestinationsAreAnnouncedAgainOnlyWhileThePeerMayDoubtOne) {
   Asks(kPeer, kUp, kUpAck);
   for (const uint32_t point_code : {1, 2}) Says(kProgram, about(kDuna, point_code));
   Says(kProgram, about(kDava, 1));
-  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 2)), Verdict::kPass);
-  EXPECT_EQ(Replay(transcript).OnWritten(kAsInactive), Verdict::kSwallow);
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 2)), Treatment::kPass);
+  EXPECT_EQ(Replay(transcript).OnWritten(kAsInactive), Treatment::kSwallow);
   Says(kProgram, about(kDava, 2));
-  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 2)), Verdict::kSwallow);
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 2)), Treatment::kSwallow);
 
   for (uint32_t point_code = 0; point_code < 5000; ++point_code) Says(kProgram, about(kDuna, point_code));
   for (uint32_t point_code = 0; point_code < 4999; ++point_code) Says(kProgram, about(kDava, point_code));
-  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 4999)), Verdict::kPass);
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 4999)), Treatment::kPass);
   EXPECT_EQ(Replayed(), Messages{kUp});
 }
 
@@ -376,24 +376,24 @@ TEST_F(Succession, DestinationIsDoubtedApartInEachContextAndNetwork) {
   Says(kProgram, about(kDuna, {1, 2}, 7));
   Says(kProgram, about(kDava, {1}, 7));
   Says(kProgram, about(kDava, {2}, 8));
-  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, {2}, 7)), Verdict::kPass);
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, {2}, 7)), Treatment::kPass);
   Says(kProgram, about(kDava, {2}, 7));
-  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, {2}, 7)), Verdict::kSwallow);
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, {2}, 7)), Treatment::kSwallow);
 }
 
 TEST_F(Succession, CapabilitiesAnswerBearsTheSuccessorsIdentifiers) {
   protocol = Protocol::kDiameter;
   Says(kProgram, Diameter(257, 10));
   Replay early(transcript);
-  EXPECT_EQ(early.OnWritten(Diameter(257, 20)), Verdict::kSwallow);
+  EXPECT_EQ(early.OnWritten(Diameter(257, 20)), Treatment::kSwallow);
   Bytes on_its_way = Diameter(257, 10, 2001);
   early.OnArriving(on_its_way);
   EXPECT_EQ(on_its_way, Diameter(257, 20, 2001));
 
   Says(kPeer, on_its_way);
   Replay late(transcript);
-  EXPECT_EQ(late.OnWritten(Diameter(280, 29)), Verdict::kPass);
-  EXPECT_EQ(late.OnWritten(Diameter(257, 30)), Verdict::kSwallow);
+  EXPECT_EQ(late.OnWritten(Diameter(280, 29)), Treatment::kPass);
+  EXPECT_EQ(late.OnWritten(Diameter(257, 30)), Treatment::kSwallow);
   EXPECT_EQ(Due(late), Messages{Diameter(257, 30, 2001)});
 }
 
@@ -402,7 +402,7 @@ TEST_F(Succession, DiameterSessionThatWasRejectedOrDisconnectedIsNotReplayed) {
   Asks(kPeer, Diameter(257, 1), Diameter(257, 1, 3010));
   EXPECT_TRUE(transcript.steps().empty());
   Asks(kPeer, Diameter(257, 2), Diameter(257, 2, 2001));
-  EXPECT_EQ(Replay(transcript).OnWritten(Diameter(257, 2, 5010)), Verdict::kFailed);
+  EXPECT_EQ(Replay(transcript).OnWritten(Diameter(257, 2, 5010)), Treatment::kFailed);
   Asks(kPeer, Diameter(282, 3), Diameter(282, 3, 2001));
   EXPECT_TRUE(transcript.steps().empty());
 }

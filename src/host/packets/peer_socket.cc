@@ -41,10 +41,10 @@ bool PrepareToSend(int socket, Family family) {
   return GrowBuffer(socket, SO_SNDBUFFORCE, SO_SNDBUF, kSendBuffer);
 }
 
-using Verdicts = std::array<uint32_t, kPacketQueues.size()>;  // by the queue that a packet belongs in
+using Returns = std::array<uint32_t, kPacketQueues.size()>;  // by the queue that a packet belongs in
 
 // A classic BPF program, which needs no privilege. X holds the greatest length of a packet whose first chunk is alone.
-std::vector<sock_filter> Sorter(bool has_ip_header, Verdicts verdicts) {
+std::vector<sock_filter> Sorter(bool has_ip_header, Returns returns) {
   constexpr uint32_t kTypeAt = wire::CommonHeader::kSize, kLengthAt = kTypeAt + 2;
   std::vector<sock_filter> code = {
       BPF_STMT(static_cast<uint16_t>(BPF_LDX | (has_ip_header ? BPF_B | BPF_MSH : BPF_IMM)), 0),
@@ -59,14 +59,14 @@ std::vector<sock_filter> Sorter(bool has_ip_header, Verdicts verdicts) {
     code.insert(code.end(),
                 {BPF_STMT(BPF_LD | BPF_MEM, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, rule.first_chunk, 0, 3),
                  BPF_STMT(BPF_LD | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_X, 0, rule.only_if_alone, 0),
-                 BPF_STMT(BPF_RET | BPF_K, verdicts[rule.queue])});
+                 BPF_STMT(BPF_RET | BPF_K, returns[rule.queue])});
   }
-  code.push_back(BPF_STMT(BPF_RET | BPF_K, verdicts[kQueueOfTheRest]));
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, returns[kQueueOfTheRest]));
   return code;
 }
 
-bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts) {
-  return AttachFilter(socket, Sorter(has_ip_header, verdicts), option);
+bool AttachSorter(int socket, int option, bool has_ip_header, Returns returns) {
+  return AttachFilter(socket, Sorter(has_ip_header, returns), option);
 }
 
 // IPv6 calls it a parameter problem (RFC 4443, 3.4).
@@ -156,10 +156,10 @@ absl::Status PeerSocket::Sort(const PacketRings* rings) {
   if (absl::Status status = rings ? rings->Serve(first, transport_) : absl::OkStatus(); !status.ok()) return status;
   bool attached = true;
   if (transport_ == sctp::Transport::kUdp) {
-    attached = AttachSorter(first, SO_ATTACH_REUSEPORT_CBPF, false, rings ? Verdicts{} : Verdicts{0, 1, 2, 3});
+    attached = AttachSorter(first, SO_ATTACH_REUSEPORT_CBPF, false, rings ? Returns{} : Returns{0, 1, 2, 3});
   } else if (!rings) {
     for (const PacketQueue queue : kPacketQueues) {
-      Verdicts bytes_kept{};
+      Returns bytes_kept{};
       bytes_kept[static_cast<size_t>(queue)] = UINT32_MAX;
       attached &= AttachSorter(descriptor(queue), SO_ATTACH_FILTER, has_ip_header(), bytes_kept);
     }

@@ -10,7 +10,7 @@ option(HITLESS_FUZZ "Instrument for libFuzzer and build the fuzz targets (needs 
 # Most of a small file's time goes on the headers that its neighbours share, so they are compiled together. Two files
 # of one folder must therefore not define the same name, even in unnamed namespaces.
 option(CMAKE_UNITY_BUILD "Compile the files of a folder as one" ON)
-set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0 CACHE STRING "The most files that are compiled as one, or 0 for a whole folder")
 # It adds a tenth to the highest load, and five minutes of one core to the build. A small machine has use for neither.
 # So it is off under eight cores. Turn it on there if you build for production. See journal/more-load.md.
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)

@@ -5,7 +5,7 @@ hitless_layer(flow hitless_base)
 hitless_layer(wire hitless_base)
 hitless_layer(sctp hitless_flow hitless_wire OpenSSL::Crypto)
 # Its folders share their headers, and a message passes through most of them, so they are compiled as one.
-set_target_properties(hitless_sctp PROPERTIES UNITY_BUILD_MODE BATCH UNITY_BUILD_BATCH_SIZE 0)
+set_target_properties(hitless_sctp PROPERTIES UNITY_BUILD_MODE BATCH)
 hitless_layer(replication hitless_sctp)
 hitless_layer(pair hitless_flow)
 hitless_layer(transport hitless_base)

@@ -40,7 +40,7 @@ void Shards::Sink::Send(const sctp::Datagram& datagram) {
 }
 
 sctp::PacketList& Shards::Sink::ListFor(const sctp::Route& route) {
-  constexpr size_t kUsualPackets = 256;
+  constexpr size_t kUsualPackets = 96;  // A larger block would take the allocator's slow way.
   for (const auto& list : lists_) {
     if (list->local == route.local && list->transport == route.transport) return *list;
   }

@@ -42,14 +42,14 @@ class AssociationTable final : private Shard::Owner {
   // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
   Instant Flush(Duration linger);
 
-  // association_table_dealing.cc
+  // Under a heavy load. The loop only lists whole batches, and each shard picks its own from them.
   void SetDealing(bool deals);
   bool deals() const { return deals_; }
   void Deal(std::unique_ptr<SortedPackets> packets);
   void Deal(const Datagram& datagram, Arrival arrival);
   DealtPackets& dealt_packets() { return packets_; }
   // Whether a send may be waiting for it.
-  bool MayHaveDealt(AssociationId id) const { return dealt_.ids[id.value % dealt_.ids.size()]; }
+  bool MayHaveDealt(AssociationId id);
   bool has_dealt_sends() const { return !dealt_.sends.empty(); }
   bool has_dealt_packets() const { return packets_.count > 0 && !packets_.is_taken; }
   bool has_dealt() const { return has_dealt_sends() || has_dealt_packets() || store_.has_deferred(); }
@@ -59,7 +59,8 @@ class AssociationTable final : private Shard::Owner {
  private:
   struct Dealt {
     std::vector<std::unique_ptr<Sends>> sends;
-    std::bitset<32768> ids;  // of those, by their low bits
+    std::bitset<32768> ids;  // by their low bits
+    size_t marked = 0;       // So many of the lists are in `ids`, which is seldom needed.
   };
 
   size_t IndexFor(AssociationId id) const { return store_.table().ShardOf(id, shards_.size()); }
@@ -69,7 +70,6 @@ class AssociationTable final : private Shard::Owner {
   void Report(const Tcb& tcb, const Ending& ending) const;
   // Returns when to be called again.
   Instant LendMemory();
-  void Deal(std::unique_ptr<Sends> sends);
   void RunForked(std::optional<Duration> linger);
 
   Common& common_;

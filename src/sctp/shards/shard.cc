@@ -102,7 +102,7 @@ bool Shard::TakePredicted(const Tcb& tcb, const Incoming& incoming) {
 void Shard::Send(const Tcb& tcb, sctp::Send send) {
   ++context_.counters.messages_sent;
   MtuProbes(context_, tcb).FitFragments(send.message.payload.size());
-  context_.recorder.Record(SendQueued{tcb.id, std::move(send)});
+  context_.recorder.RecordFresh(SendQueued{tcb.id, std::move(send)});
   Wake(tcb);
 }
 
@@ -138,7 +138,7 @@ void Shard::ExpectPacketsChunks(const Tcb& tcb) const {
 }
 
 void Shard::ExpectSend(AssociationId id) const {
-  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->PrefetchForFact();
+  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->PrefetchForSend();
   PrefetchLine(entries_.Find(id));
 }
 
@@ -160,7 +160,12 @@ void Shard::EnqueueDue() {
 
 // They have waited for company already, so they overtake the associations that are lingering, but none that is overdue.
 void Shard::EnqueueDelayedSacks(Duration linger) {
+  constexpr size_t kAhead = 12;
   for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSack() <= context_.now; ++due) {
+    if (delayed_sacks_.size() > 2 * kAhead) {
+      entries_.Prefetch(delayed_sacks_[2 * kAhead].id);
+      PrefetchLine(entries_.Find(delayed_sacks_[kAhead].id));
+    }
     const AssociationId id = delayed_sacks_.PopFront().id;
     Entry* const entry = entries_.Find(id);
     if (!entry || entry->sack_listed_for > context_.now) continue;

@@ -53,13 +53,12 @@ class alignas(kCacheLine) Shard {
   Duration output_wait() const { return output_wait_; }
 
   // shard_forked.cc
-  void Deal(const Sends& sends, size_t index) { PushForOtherThread(dealt_sends_, {&sends, index}); }
   void DealResumption(AssociationId id, Association::Wakening wakening) { resumptions_.emplace_back(id, wakening); }
-  // In sends and associations to flush; it counts only so far.
+  // In associations to resume and to flush; it counts only so far.
   size_t CountWork(std::optional<Duration> linger, size_t most) const;
   void Fork() { context_.part = &output_.Fork(); }
   // Takes what has been dealt, and flushes if it is told how long to `linger`.
-  void Work(const DealtPackets& packets, std::optional<Duration> linger);
+  void Work(std::span<const std::unique_ptr<Sends>> sends, const DealtPackets& packets, std::optional<Duration> linger);
   void Join();
   void ReportOn(DealtPackets& dealt);
   // For the loop, once every shard has been joined.
@@ -131,7 +130,8 @@ class alignas(kCacheLine) Shard {
 
   bool NeedsLoop(const Tcb& tcb) const;
   void OpenWindows(std::span<const WindowRefund> refunds);
-  void TakeDealtSends();
+  void ListOwn(const Sends& sends);
+  void TakeOwnSends();
   void Take(const DealtSend& send);
   void TakeResumptions();
 
@@ -167,9 +167,8 @@ class alignas(kCacheLine) Shard {
   Reading reading_;
   std::vector<std::pair<AssociationId, Association::Wakening>> resumptions_;
 
+  std::vector<DealtSend> own_sends_;
   std::vector<DealtSend> returned_sends_;
-
-  alignas(kCacheLine) std::vector<DealtSend> dealt_sends_;
 };
 
 }  // namespace hitless::sctp

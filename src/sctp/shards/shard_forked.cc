@@ -7,14 +7,16 @@ namespace hitless::sctp {
 
 size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
   const bool has_many_due = linger && queue_.size() > most && queue_[most].since + *linger <= context_.now;
-  return has_many_due ? most : dealt_sends_.size() + resumptions_.size();
+  return has_many_due ? most : resumptions_.size();
 }
 
 // The sends go first. They have been accepted, and a packet may end their association.
-void Shard::Work(const DealtPackets& packets, std::optional<Duration> linger) {
-  PrefetchAll(dealt_sends_);
+void Shard::Work(std::span<const std::unique_ptr<Sends>> sends, const DealtPackets& packets,
+                 std::optional<Duration> linger) {
+  for (const auto& each : sends) PrefetchAll(each->ids);
   OpenWindows(output_.DoDeferred());
-  TakeDealtSends();
+  for (const auto& each : sends) ListOwn(*each);
+  TakeOwnSends();
   if (!packets.is_taken) TakePackets(packets);
   TakeResumptions();
   if (linger) Flush(*linger);
@@ -28,7 +30,6 @@ void Shard::Join() {
 void Shard::DoReferred() {
   for (const auto& [sends, index] : std::exchange(returned_sends_, {})) sends->Return(index);
   context_.referrals.Run([this](AssociationId id) { return context_.store.table().Find(id) != nullptr; });
-  dealt_sends_.clear();
 }
 
 bool Shard::NeedsLoop(const Tcb& tcb) const {
@@ -49,19 +50,26 @@ void Shard::OpenWindows(std::span<const WindowRefund> refunds) {
   for (const auto& [id, bytes] : refunds) OnWindowOpened(id);
 }
 
-void Shard::TakeDealtSends() {
-  const auto outgoing = [&](size_t index) -> const Outgoing& { return dealt_sends_[index].outgoing(); };
-  // Another shard may be changing the association of one that is not ours.
+// A send to no association falls to some one shard, which returns it.
+void Shard::ListOwn(const Sends& sends) {
+  size_t count = own_sends_.size();
+  own_sends_.resize(count + sends.ids.size());
+  for (size_t index = 0; index < sends.ids.size(); ++index) {
+    own_sends_[count] = {&sends, index};  // without a branch, which would be mispredicted for each of ours
+    count += context_.store.table().ShardOf(sends.ids[index], shards_) == index_;
+  }
+  own_sends_.resize(count);
+}
+
+void Shard::TakeOwnSends() {
+  const auto outgoing = [&](size_t index) -> const Outgoing& { return own_sends_[index].outgoing(); };
   const auto with_id = [&](void (Shard::*hint)(AssociationId) const) {
-    return [=, this](size_t index) {
-      const AssociationId id = outgoing(index).association;
-      if (context_.store.table().ShardOf(id, shards_) == index_) (this->*hint)(id);
-    };
+    return [=, this](size_t index) { (this->*hint)(outgoing(index).association); };
   };
   Pipeline(
-      dealt_sends_.size(),
+      own_sends_.size(),
       [&](size_t index) {
-        Take(dealt_sends_[index]);
+        Take(own_sends_[index]);
         return true;
       },
       [&](size_t index) { PrefetchMembers(&outgoing(index), &outgoing(index) + 1); },
@@ -71,15 +79,13 @@ void Shard::TakeDealtSends() {
         PrefetchMembers(start.data(), start.data() + start.size());
       },
       with_id(&Shard::ExpectSend), with_id(&Shard::ExpectSendsSlot));
+  own_sends_.clear();
 }
 
-// One that is another shard's was not up when it was dealt.
 void Shard::Take(const DealtSend& send) {
   const Store& store = context_.store;
   const AssociationId id = send.outgoing().association;
-  const bool is_ours = store.table().ShardOf(id, shards_) == index_;
-  if (!is_ours || !store.Takes(id, send.sends->application, send.outgoing().stream))
-    return returned_sends_.push_back(send);
+  if (!store.Takes(id, send.sends->application, send.outgoing().stream)) return returned_sends_.push_back(send);
   const Tcb& tcb = *store.table().Find(id);
   const auto queue = [this, &tcb, send] { Send(tcb, send.sends->Make(send.index)); };
   NeedsLoop(tcb) ? context_.referrals.Add(id, queue) : queue();

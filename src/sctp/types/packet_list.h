@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/shared_bytes.h"
+#include "sctp/containers/prefetch.h"
 #include "sctp/types/datagram.h"
 
 namespace hitless::sctp {
@@ -21,7 +22,7 @@ struct PacketList {
   // Its bytes must lie in `bytes` by the time that the list is passed on.
   void Add(const Datagram& datagram) {
     const unsigned peer_queue = PeerQueueOf(datagram.route.remote);
-    datagrams.push_back(datagram);
+    PushForOtherThread(datagrams, datagram);
     peer_queues.push_back(static_cast<uint8_t>(peer_queue));
     ++count_by_peer_queue[peer_queue];
     size += sizeof datagram + datagram.packet.size();

@@ -19,10 +19,30 @@ constexpr size_t kLargestToRepair = 9216;
 
 std::atomic<uint64_t> repair_count = 0;
 
+void ClaimBlock(const void* block, size_t size) {
+  const auto start = reinterpret_cast<uintptr_t>(block);
+  for (uintptr_t line = start & -kCacheLine; line < start + std::min(size, kKiB); line += kCacheLine)
+    PrefetchForWriting(reinterpret_cast<const void*>(line));  // NOLINT(performance-no-int-to-ptr)
+}
+
 }  // namespace
+
+// A hash waits until all earlier stores have left the core, and a free block is cold. So the hash goes before the copy,
+// and the block that the allocator will hand out next is fetched now. See journal/work-for-each-message.md.
+Payload::Payload(ByteView bytes) {
+  if (bytes.empty()) return;
+  const uint32_t checksum = ChecksumOfBytes(bytes);
+  std::memcpy(Allocate(bytes.size()).data(), bytes.data(), bytes.size());
+  block_->checksum = checksum;
+  const size_t size = sizeof(Block) + bytes.size();
+  uint8_t* const next = Allocator().allocate(size);
+  ClaimBlock(next, size);
+  Allocator().deallocate(next, size);
+}
 
 void Payload::Free(Block* block) {
   if (block->joined) return delete static_cast<JoinedBlock*>(block);
+  ClaimBlock(block, sizeof(Block) + block->size);  // It is now the next.
   Allocator().deallocate(reinterpret_cast<uint8_t*>(block), sizeof(Block) + block->size);
 }
 
@@ -68,8 +88,8 @@ Payload Payload::Join(std::vector<Payload> pieces) {
 
 Payload Payload::CopyTogether() const {
   return Build(size(), [&](std::span<uint8_t> whole) {
-    auto to = whole.begin();
-    for (const Payload& piece : pieces()) to = std::ranges::copy(piece.view(), to).out;
+    uint8_t* to = whole.data();
+    for (const Payload& piece : pieces()) to = std::copy_n(piece.view().data(), piece.size(), to);
   });
 }
 

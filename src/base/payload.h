@@ -21,13 +21,7 @@ namespace hitless {
 class Payload {
  public:
   Payload() = default;
-  explicit Payload(ByteView bytes) {
-    if (bytes.empty()) return;
-    // In this order, because the hash waits for all earlier stores, and the new block is cold.
-    const uint32_t checksum = ChecksumOfBytes(bytes);
-    std::memcpy(Allocate(bytes.size()).data(), bytes.data(), bytes.size());
-    block_->checksum = checksum;
-  }
+  explicit Payload(ByteView bytes);
   Payload(const Payload& other) : block_(other.block_) {
     if (block_) block_->references.fetch_add(1, std::memory_order_relaxed);
   }

@@ -3,6 +3,20 @@
 #include "base/codec.h"
 
 namespace hitless::mailbox {
+namespace {
+
+// By words, which the compiler does not find by itself.
+void SwapBytes(std::span<uint8_t> one, uint8_t* other) {
+  size_t at = 0;
+  for (uint64_t word = 0; at + sizeof word <= one.size(); at += sizeof word) {
+    std::memcpy(&word, &one[at], sizeof word);
+    std::memcpy(&one[at], other + at, sizeof word);
+    std::memcpy(other + at, &word, sizeof word);
+  }
+  std::swap_ranges(one.data() + at, one.data() + one.size(), other + at);
+}
+
+}  // namespace
 
 void Checkpoints::Set(const AssociationCheckpoint& checkpoint) {
   Settle();
@@ -56,9 +70,7 @@ void Checkpoints::Exchange(ByteBuffer& encoded) {
     decoder(each);
     Value* const value = Find(each.association);
     if (!replaced && value && value->size() == each.bytes.size()) {
-      const Value before = *value;
-      std::ranges::copy(each.bytes, value->begin());
-      std::ranges::copy(before, encoded.data() + (each.bytes.data() - exchanged.data()));
+      SwapBytes(*value, encoded.data() + (each.bytes.data() - exchanged.data()));
       continue;
     }
     if (!replaced) Append(replaced.emplace(), exchanged);

@@ -41,9 +41,15 @@ void Deliveries::AddOld(DeliveryNumber number, Delivery&& delivery) {
 std::vector<Stretch> Deliveries::Pick(std::span<const DeliveryNumber> numbers) const {
   std::vector<Stretch> picked;
   picked.reserve(std::min(numbers.size(), queue_.size()));
+  EachOf(numbers, [&](const Stretch& stretch, Marks marks) { picked.push_back(stretch.Only(marks)); });
+  return picked;
+}
+
+void Deliveries::EachOf(std::span<const DeliveryNumber> numbers,
+                        absl::FunctionRef<void(const Stretch&, Marks)> visit) const {
   auto number = numbers.begin();
   for (; number != numbers.end() && IsOld(*number); ++number) {
-    if (const auto old = old_.find(*number); old != old_.end()) picked.push_back(Stretch::Of(*number, old->second));
+    if (const auto old = old_.find(*number); old != old_.end()) visit(Stretch::Of(*number, old->second), 1);
   }
   for (auto stretch = queue_.begin(); number != numbers.end(); ++stretch) {
     stretch = StretchFrom(*number, stretch);
@@ -51,9 +57,8 @@ std::vector<Stretch> Deliveries::Pick(std::span<const DeliveryNumber> numbers) c
     Marks asked = 0;
     for (; number != numbers.end() && *number <= stretch->last(); ++number)
       asked |= Marks{1} << (*number - stretch->first);
-    if ((stretch->marks & asked) != 0) picked.push_back(stretch->Only(asked));
+    if ((stretch->marks & asked) != 0) visit(*stretch, stretch->marks & asked);
   }
-  return picked;
 }
 
 void Deliveries::Remove(std::span<const Stretch> picked) {

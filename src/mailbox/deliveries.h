@@ -67,6 +67,8 @@ class Deliveries {
 
   // Those of these ascending numbers that are here.
   std::vector<Stretch> Pick(std::span<const DeliveryNumber> numbers) const;
+  // The same, without a reference to each run, whose count other threads write.
+  void EachOf(std::span<const DeliveryNumber> numbers, absl::FunctionRef<void(const Stretch&, Marks)> visit) const;
   void Remove(std::span<const Stretch> picked);
   void OnCursorMoved(DeliveryNumber cursor);
 

@@ -285,8 +285,8 @@ Marks Mailbox::MarksOf(Share share, const Stretch& stretch, Marks marks) const {
 
 bool Mailbox::HasAll(Share share, std::span<const DeliveryNumber> numbers) const {
   size_t found = 0;
-  for (const Stretch& stretch : deliveries_.Pick(numbers))
-    found += std::popcount(MarksOf(share, stretch, stretch.marks));
+  deliveries_.EachOf(
+      numbers, [&](const Stretch& stretch, Marks marks) { found += std::popcount(MarksOf(share, stretch, marks)); });
   return found == numbers.size();
 }
 

@@ -60,7 +60,7 @@ class Association {
   // After a packet: whether Flush would do nothing before those two deadlines.
   bool CanSkipFlush();
   // Asks the cache for all of it that a steady association uses.
-  void Prefetch() const { PrefetchMembers(this, &heartbeats_); }
+  void Prefetch() const { ClaimMembers(this, &heartbeats_); }
   // The next step, for a Flush.
   void PrefetchQueues() const {
     sender_.PrefetchQueues();

@@ -37,6 +37,15 @@ class LookAhead {
   PrefetchLine(bytes + size - 1);
 }
 
+// The same for members of which some will be written. The shard may have run on another core last.
+[[gnu::always_inline]] inline void ClaimMembers(const void* first, const void* end) {
+  const char* const bytes = static_cast<const char*>(first);
+  const ptrdiff_t size = static_cast<const char*>(end) - bytes;
+#pragma GCC unroll 16
+  for (ptrdiff_t offset = 0; offset < size; offset += kCacheLine) PrefetchForWriting(bytes + offset);
+  PrefetchForWriting(bytes + size - 1);
+}
+
 // For a list that another thread reads, and whose memory is used again: that thread's cache has what lies ahead.
 template <typename T>
 void PushForOtherThread(std::vector<T>& list, std::type_identity_t<T> element) {

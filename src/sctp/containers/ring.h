@@ -38,7 +38,10 @@ class Ring {
 
   // The index may be size(), for the slot that the next PushBack will take.
   void Prefetch(size_t index) const {
-    if (slots_) PrefetchLine(slots_.get() + SlotOf(index));
+    if (!slots_) return;
+    const T* const slot = slots_.get() + SlotOf(index);
+    PrefetchForWriting(slot);
+    if (kCacheLine % sizeof(T) > sizeof(void*)) PrefetchForWriting(reinterpret_cast<const char*>(slot + 1) - 1);
   }
 
   void PushBack(T value) { PushBack() = std::move(value); }

@@ -139,7 +139,7 @@ void Shard::ExpectPacketsChunks(const Tcb& tcb) const {
 
 void Shard::ExpectSend(AssociationId id) const {
   if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->PrefetchForSend();
-  PrefetchLine(entries_.Find(id));
+  PrefetchForWriting(entries_.Find(id));
 }
 
 void Shard::ExpectSendsSlot(AssociationId id) const {
@@ -164,7 +164,7 @@ void Shard::EnqueueDelayedSacks(Duration linger) {
   for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSack() <= context_.now; ++due) {
     if (delayed_sacks_.size() > 2 * kAhead) {
       entries_.Prefetch(delayed_sacks_[2 * kAhead].id);
-      PrefetchLine(entries_.Find(delayed_sacks_[kAhead].id));
+      PrefetchForWriting(entries_.Find(delayed_sacks_[kAhead].id));
     }
     const AssociationId id = delayed_sacks_.PopFront().id;
     Entry* const entry = entries_.Find(id);

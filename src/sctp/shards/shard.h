@@ -69,7 +69,7 @@ class alignas(kCacheLine) Shard {
     Entry(Context& context, const Tcb& tcb) : timer(tcb.id.value), association(context, tcb) {}
 
     void Prefetch() const {
-      PrefetchLine(this);
+      PrefetchForWriting(this);
       association.Prefetch();
     }
 

@@ -67,7 +67,7 @@ struct Tcb : Control {
   // and take a packet.
   void PrefetchForRefund() const {
     PrefetchLine(&account);
-    PrefetchLine(&unread);
+    PrefetchForWriting(&unread);
   }
   void PrefetchForWindow() const {
     PrefetchLine(&peer.limits.receive_memory);
@@ -75,9 +75,12 @@ struct Tcb : Control {
     PrefetchLine(&account);
     PrefetchMembers(&unread, &inbound);
   }
-  void PrefetchForSend() const { PrefetchMembers(&state, &unread); }
-  void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
-  void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
+  void PrefetchForSend() const { ClaimMembers(&state, &unread); }
+  void PrefetchForFact() const { ClaimMembers(&state, this + 1); }
+  void PrefetchForPacket() const {
+    PrefetchMembers(&peer.limits.receive_memory, &state);
+    PrefetchForFact();
+  }
 
   AccountTie account;
   PerCopy<uint32_t> place;  // in its table

@@ -17,8 +17,8 @@ struct Outgoing {
   }
 };
 
-// Sends that the user has accepted together, each of 1 byte to kMaxMessageSize. The loop reads only `ids`, and each
-// shard makes its own sends.
+// Sends that the user has accepted together, each of 1 byte to kMaxMessageSize. Each shard reads all `ids`, and
+// makes its own sends.
 class Sends {
  public:
   virtual ~Sends() = default;

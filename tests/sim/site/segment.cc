@@ -61,12 +61,15 @@ void Segment::Deliver(const PeerProfile& peer, const IpAddress& to, const Packet
   const Bytes bytes = packet.Build();
   const uint16_t port = peer.port;
   const Machine* owner = Resolve(addresses, network);
+  // A host still receives at an address that it has just given up: see AddressKeeper.
+  const Instant lingers_until = neighbours_[Index(addresses)][network].confirmed + 50ms;
   for (Machine* machine : machines_) {
     // Only a machine that shadows announces the MAC that both listen to.
     const bool shadowing = machine->config.pair.shadowing && (!owner || owner->config.pair.shadowing);
     if ((machine != owner && !shadowing) || !Passes(*machine, network, &peer, /*inbound=*/true, bytes.size())) continue;
     fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=, this] {
-      if (!machine->gateway() || !(shadowing || machine->holds_addresses[Index(addresses)])) return;
+      const bool receives = machine->holds_addresses[Index(addresses)] || run_.now() < lingers_until;
+      if (!machine->gateway() || !(shadowing || receives)) return;
       if (machine->firewall && !machine->firewall->LetsIn(route.local, port, *Packet::Parse(bytes))) {
         return run_.Count("wall: stopped a packet to a gateway");
       }

@@ -119,12 +119,13 @@ TEST(OutputGate, IsNotEmptyWhileTheTurnThatHoldsOutputIsStillOpen) {
 TEST(Barrier, RoundTripBegunBeforeThePacketProvesNothing) {
   OutputGate gate;
   Barrier barrier;
+  const auto leaves_here = [](const sctp::Route&) { return false; };
   barrier.Hold(Packet("abort"), kStart);
-  barrier.Pass(kStart, gate);
+  barrier.Pass(kStart, gate, leaves_here);
   gate.EndTurn(LogIndex{1}, kStart);
   EXPECT_EQ(Released(gate, 1), "");
 
-  barrier.Pass(kStart + 1us, gate);
+  barrier.Pass(kStart + 1us, gate, leaves_here);
   gate.EndTurn(LogIndex{2}, kStart);
   EXPECT_EQ(Released(gate, 1), "");
   EXPECT_EQ(Released(gate, 2), "abort");

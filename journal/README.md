@@ -284,6 +284,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
 - [shutdown-ack-behind-a-firewall](bug-shutdown-ack-behind-a-firewall.md): A stateful firewall dropped every SHUTDOWN ACK of some closes.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
+- [site-loss-of-300-pairs](site-loss-of-300-pairs.md): The roll, the loss and the return of a site on separate machines; why reads wait longer for a slow etcd.
 - [site-loss-on-full-hosts](bug-site-loss-on-full-hosts.md): The loss of a site stalled pairs on overloaded hosts.
 - [slow-core-stays-behind](bug-slow-core-stays-behind.md): One overloaded core stays behind the peers' timers.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.

@@ -4,3 +4,63 @@
 One machine cannot say: it carries 300 pairs only with five associations each, and its pairs share their cores with their mates.
 So: on separate machines with cores to spare, do 300 pairs of 2,000 associations, on three members of etcd with passwords, roll from 8d79fdb8 without a dropped call,
 lose the site that has all the primaries and etcd's leader with no wait over 1.5 s, and say "protected" within a minute of its return?
+
+**The answer so far.** The stalls go with the hosts. But the site's return swamped etcd for good, and that was us.
+
+## The rig
+
+`hitless-drill drill/site-loss.toml --plan DIR --upgrade-from OLD --set group.default.peer_failover_ms=1000`, with `busy_pairs = 4`, `stagger_s = 60` and the rolls at 5 and 25 s.
+The site is cut off at 108 s, loses power 4 s later, and starts again at 128 s. etcd's leader is moved there before. The roll comes first, so that the new version meets the loss, and leaves the primaries on `a`.
+
+| | machines of 8 cores |
+| --- | --- |
+| four pairs at the rated load | one for each gateway, and one for its peers and application |
+| 296 pairs with 300 messages/s each way | six gateways to a machine, and the peers of five pairs |
+| etcd 3.4, with TLS and a user for each pair | three of 4 cores |
+
+The peers are `tuned`, so their heartbeats are most of the load: 8,000 packets a second for each pair. The network is a tunnel in user space, and moves no addresses. So there is no fence and no adoption, and the judge's complaint
+of ICMP from a stopped gateway's host is the rig's. Each machine follows the manual's four steps by the clock; `hitless fleet roll` was not used.
+
+## The first runs, on 44c6f1a5
+
+| | 7 pairs | 300 pairs |
+| --- | --- | --- |
+| the host's theft from a machine, over the run: median, worst | 2 to 7% | 20%, 61% |
+| messages | 7.0 million | 82 million |
+| repeated or out of order | 0 | 0 |
+| not delivered by the end | 0 | 200,414, in one pair |
+| pairs that lost associations: while 8d79fdb8 was dialled, until the cut, after it | 0 | 17, 18, 1 |
+| takeover, from the order to cut: median, worst | 0.76 s at worst | 1.09 s, 1.43 s; the order took 2.1 s to reach every machine |
+| worst wait at the cut: median, nine in ten | 0.9 s at worst | 0.83 s, 2.06 s; 57 pairs were over 1.5 s |
+| protected after the return | all, within 2 s | **none, after 80 s** |
+
+**The hosts.** Every pair had a second in which one of its machines lost at least 30% of its time. Of the quiet pairs:
+
+| worst second's theft | pairs | lost associations | over 1.5 s at the cut |
+| --- | --- | --- | --- |
+| 30 to 50% | 31 | 1 | 1 |
+| 50 to 70% | 199 | 13 | 25 |
+| more | 66 | 21 | 28 |
+
+Pairs whose peers shared a machine mostly stalled together, though their gateways were on different ones. So this run does not show that the promise holds, nor that we break it.
+
+**The pair that fell behind** was at the rated load. After the cut some of its associations waited 95 s, and had not caught up when the run ended. Its gateway used 0.7 of a core and did not call itself overloaded.
+All five associations that the report names belong to one process of usrsctp. We take that process for the cause, but the records were not kept, so it is not proved.
+
+## The return swamped etcd
+
+The two surviving members were at 98% from the return to the end, with 24 elections, and the third never served. Each logged at least 100 abandoned TLS handshakes a second, which is the most that its log prints.
+A read was given up after 2 s, and took its connection along. So once etcd was that slow, which 300 logins made it, every gateway opened a connection to every member every 2 s, and no answer found anybody waiting.
+[The logins' test](logins.md) had no TLS, where a connection is nearly free.
+
+**Decision.** A read waits half as long again as the member's latest request took, from 2 to 30 s. The caller is still told after 2 s. `TCP_USER_TIMEOUT` finds a machine that is gone as soon as before.
+
+`HerdOverTls.DISABLED_HalfOfTheFleetAndAMemberComeBackAtOnce` has all of etcd on one core. These are single runs, with the clients kept off that core. The guide allows 100 gateways for it.
+
+| seconds until all are answered | 200 gateways | 340, which fill the core at rest |
+| --- | --- | --- |
+| before | not in 70 | |
+| with the patience | 21 | not in 70 |
+| and the next member is asked only after twice the latest wait | | 61 |
+
+The last was left out. One slow answer would then delay the question on which a takeover rests, and it helps only beyond three times the guide's size.

@@ -120,6 +120,27 @@ TEST(Etcd, ReadsThatFindEveryMemberBusyWaitForIt) {
   for (auto& each : answered) EXPECT_TRUE(each.get_future().get());
 }
 
+// A client that always gave up first would have the member make a TLS handshake for each read, and answer none.
+TEST(Etcd, MemberThatNeedsLongerThanARequestLastsIsHeardInTheEnd) {
+  Etcd etcd;
+  etcd.Start();
+  const Config config = etcd.ConfigFor("pair");
+  auto loop = std::make_unique<HttpLoop>(config);
+  EtcdLogin login(config, *loop);
+  EtcdMember member(config.endpoints[0], login, *loop);
+  bool is_heard = false;
+  for (int tries = 0; tries < 5 && !is_heard; ++tries) {
+    etcd.Signal(0, SIGSTOP);
+    std::promise<bool> answered;
+    loop->After(0s, [&] { member.Poll("{}", [&](const auto& reply) { answered.set_value(reply.ok()); }); });
+    std::this_thread::sleep_for(kGiveUpAfter + 500ms);
+    etcd.Signal(0, SIGCONT);
+    is_heard = answered.get_future().get();
+  }
+  loop.reset();
+  EXPECT_TRUE(is_heard);
+}
+
 TEST(Etcd, MemberWithoutAMajorityAnswersNoRead) {
   Etcd etcd(3);
   etcd.Start();

@@ -20,6 +20,8 @@ constexpr Duration kFleetRecoversWithin = 45s;
 // Each gateway reads once a second, as a node does, and again whether or not it has had an answer.
 class Herd : public testing::Test {
  protected:
+  explicit Herd(bool tls = false) : has_tls_(tls) {}
+
   void SetUp() override {
     etcd_.ConfineToOneCore();
     etcd_.Start();
@@ -57,7 +59,8 @@ class Herd : public testing::Test {
     std::unique_ptr<Arbiter> arbiter;
   };
 
-  Etcd etcd_{3, /*tls=*/false, "--heartbeat-interval 10 --election-timeout 150 --pre-vote"};  // the guide's timers
+  const bool has_tls_;
+  Etcd etcd_{3, has_tls_, "--heartbeat-interval 10 --election-timeout 150 --pre-vote"};  // the guide's timers
   std::deque<Gateway> gateways_;
 };
 
@@ -65,6 +68,24 @@ TEST_F(Herd, FleetLogsInAfterAColdStartAndAfterARestore) {
   StartGateways(kGatewaysPerCore);
   ASSERT_TRUE(AllAreAnsweredWithin(kFleetRecoversWithin));
   etcd_.RestoreFromCopy();
+  EXPECT_TRUE(AllAreAnsweredWithin(kFleetRecoversWithin));
+}
+
+struct HerdOverTls : Herd {
+  HerdOverTls() : Herd(/*tls=*/true) {}
+};
+
+// Twice the guide's fleet. It takes minutes, and needs four cores to itself.
+TEST_F(HerdOverTls, DISABLED_HalfOfTheFleetAndAMemberComeBackAtOnce) {
+  while (gateways_.size() < 2 * kGatewaysPerCore) {
+    StartGateways(20);
+    ASSERT_TRUE(AllAreAnsweredWithin(kFleetRecoversWithin));
+  }
+  etcd_.KillMember(0);
+  gateways_.resize(kGatewaysPerCore);
+  ASSERT_TRUE(AllAreAnsweredWithin(kFleetRecoversWithin));
+  etcd_.StartMember(0);
+  StartGateways(kGatewaysPerCore);
   EXPECT_TRUE(AllAreAnsweredWithin(kFleetRecoversWithin));
 }
 

@@ -102,19 +102,21 @@ std::string Etcd::Membership(size_t member) const {
       member, url(member), fmt::join(all, ","), token_);
 }
 
+void Etcd::StartMember(size_t member) {
+  const std::string command = fmt::format(
+      "cd {0} && exec etcd {1} --listen-peer-urls http://{2}:{3} --listen-client-urls {4} "
+      "--advertise-client-urls {4} {5} {6} 2>>log",
+      folder_.string(), Membership(member), host_, 12380 + 10 * member, ClientUrl(member), timers_,
+      tls_ ? "--cert-file server.pem --key-file server.key --trusted-ca-file ca.pem --client-cert-auth" : "");
+  members_[member] = fork();
+  if (members_[member] != 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (has_one_core_) KeepOnlyLastCore();
+  _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
+}
+
 void Etcd::Start() {
-  for (size_t member = 0; member < members_.size(); ++member) {
-    const std::string command = fmt::format(
-        "cd {0} && exec etcd {1} --listen-peer-urls http://{2}:{3} --listen-client-urls {4} "
-        "--advertise-client-urls {4} {5} {6} 2>>log",
-        folder_.string(), Membership(member), host_, 12380 + 10 * member, ClientUrl(member), timers_,
-        tls_ ? "--cert-file server.pem --key-file server.key --trusted-ca-file ca.pem --client-cert-auth" : "");
-    members_[member] = fork();
-    if (members_[member] != 0) continue;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (has_one_core_) KeepOnlyLastCore();
-    _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
-  }
+  for (size_t member = 0; member < members_.size(); ++member) StartMember(member);
   for (size_t member = 0; member < members_.size(); ++member) {
     const std::string tls = tls_ ? "--cacert ca.pem --cert client.pem --key client.key" : "";
     Run(fmt::format("for try in $(seq 200); do curl -sm 5 {} {}/version && exit; sleep 0.05; done; exit 1", tls,
@@ -146,12 +148,14 @@ size_t Etcd::Leader() const {
   throw std::runtime_error("etcd has no leader");
 }
 
+void Etcd::KillMember(size_t member) {
+  if (members_[member] == 0) return;
+  Signal(member, SIGKILL);
+  waitpid(std::exchange(members_[member], 0), nullptr, 0);
+}
+
 void Etcd::Kill() {
-  for (pid_t& member : members_) {
-    if (member == 0) continue;
-    kill(member, SIGKILL);
-    waitpid(std::exchange(member, 0), nullptr, 0);
-  }
+  for (size_t member = 0; member < members_.size(); ++member) KillMember(member);
 }
 
 std::string Etcd::Etcdctl() const {

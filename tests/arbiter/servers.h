@@ -62,6 +62,8 @@ class Etcd : public Server {
   void ConfineToOneCore() { has_one_core_ = true; }  // all members together, from their next start
   uint64_t CountLogins() const;                      // that its running members have begun
   void Signal(size_t member, int signal) const;
+  void KillMember(size_t member);
+  void StartMember(size_t member);  // returns at once
   size_t Leader() const;
   std::string Etcdctl() const;  // the command, with what it needs to connect
 

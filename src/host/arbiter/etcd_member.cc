@@ -17,6 +17,7 @@ constexpr char kTransactPath[] = "/v3/kv/txn";
 // Longer than an election, which is the usual reason for silence.
 constexpr Duration kDoubtTokenAfter = 4s;
 constexpr Duration kDoubtEvery = 1s;
+constexpr Duration kLongestPatience = 30s;
 
 }  // namespace
 
@@ -71,11 +72,20 @@ void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, 
                });
 }
 
+void EtcdMember::Post(HttpRequest request, HttpLoop::Done done) {
+  const bool is_swap = request.open_since.has_value();  // which is of no use later
+  if (!is_swap) request.timeout = std::clamp(latest_wait_ * 3 / 2, kGiveUpAfter, kLongestPatience);
+  loop_.Post(std::move(request), [this, done = std::move(done), posted_at = Now()](absl::StatusOr<HttpResponse> reply) {
+    latest_wait_ = Now() - posted_at;
+    done(std::move(reply));
+  });
+}
+
 // Without a token it asks all the same. The refusal shows that this member is alive, and how busy.
 void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
   request.authorization = login_.token();
-  loop_.Post(request, [this, request, done = std::move(done), may_log_in,
-                       posted_at = Now()](const absl::StatusOr<HttpResponse>& response) {
+  Post(request, [this, request, done = std::move(done), may_log_in,
+                 posted_at = Now()](const absl::StatusOr<HttpResponse>& response) {
     absl::StatusOr<Json> result = InterpretReply(response);
     if (result.ok()) {
       login_.OnAccepted();
@@ -108,7 +118,7 @@ void EtcdMember::DoubtToken(Instant failed_request_posted_at) {
     if (serves_since_ > failed_request_posted_at) return;
     login_.Renew(url_, Now() - response->asked_at, [](const absl::Status&) {});
   };
-  loop_.Post({url_ + "/v3/kv/range", R"({"key": "AA=="})"}, judge);
+  Post({url_ + "/v3/kv/range", R"({"key": "AA=="})"}, judge);
 }
 
 absl::Status EtcdMember::WithUrl(const absl::Status& failure) const {

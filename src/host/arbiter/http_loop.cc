@@ -2,6 +2,8 @@
 
 #include <curl/curl.h>
 #include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "base/assert.h"
 #include "host/system/clock.h"
@@ -40,7 +42,10 @@ struct HttpLoop::Transfer {
     return size;
   }
 
-  static int OnNewSocket(Transfer* self, curl_socket_t, curlsocktype) {
+  static int OnNewSocket(Transfer* self, curl_socket_t socket, curlsocktype) {
+    // However long a request may wait for a busy server, it does not wait long for a machine that is gone.
+    const unsigned silence_ms = WholeMilliseconds(kGiveUpAfter);
+    setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &silence_ms, sizeof silence_ms);
     self->opened_socket = true;
     self->refused = self->request.open_since.has_value();
     return self->refused ? CURL_SOCKOPT_ERROR : CURL_SOCKOPT_OK;

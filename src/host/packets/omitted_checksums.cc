@@ -23,23 +23,26 @@ constexpr size_t kDigestsInGeneration = 65536;  // more than the witness's buffe
 size_t IpHeaderSize(Family family) { return family == Family::kIpv4 ? sizeof(iphdr) : sizeof(ip6_hdr); }
 
 // It takes only SCTP for those addresses, with a zero for its checksum and without options.
-std::vector<sock_filter> WitnessFilter(Family family, std::span<const IpAddress> locals) {
-  const bool ipv4 = family == Family::kIpv4;
-  std::vector<sock_filter> code;
-  const auto compare = [&](uint16_t size, size_t offset, uint32_t value, size_t skip_if_equal, size_t otherwise) {
-    code.push_back(BPF_STMT(static_cast<uint16_t>(BPF_LD | size | BPF_ABS), static_cast<uint32_t>(offset)));
-    code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, static_cast<uint8_t>(skip_if_equal),
-                            static_cast<uint8_t>(otherwise)));
+std::vector<sock_filter> WitnessFilter(std::span<const IpAddress> locals) {
+  struct Demand {
+    uint16_t size;
+    size_t offset;
+    uint32_t value;
   };
-  compare(BPF_B, ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt), IPPROTO_SCTP, 0, 2);
-  compare(BPF_W, IpHeaderSize(family) + wire::CommonHeader::kChecksumOffset, 0, 1, 0);
-  code.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
-  const size_t destination = ipv4 ? offsetof(iphdr, daddr) : offsetof(ip6_hdr, ip6_dst);
+  std::vector<sock_filter> code;
   for (const IpAddress& local : locals) {
-    const size_t words = local.bytes().size() / sizeof(uint32_t);
-    for (size_t word = 0; word < words; ++word) {
-      const size_t at = word * sizeof(uint32_t);
-      compare(BPF_W, destination + at, wire::Load32(local.bytes(), at), 0, 2 * (words - word) - 1);
+    const bool ipv4 = local.family() == Family::kIpv4;
+    std::vector<Demand> demands = {
+        {BPF_H, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL), ipv4 ? uint32_t{ETH_P_IP} : ETH_P_IPV6},
+        {BPF_B, ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt), IPPROTO_SCTP},
+        {BPF_W, IpHeaderSize(local.family()) + wire::CommonHeader::kChecksumOffset, 0}};
+    const size_t destination = ipv4 ? offsetof(iphdr, daddr) : offsetof(ip6_hdr, ip6_dst);
+    for (size_t at = 0; at < local.bytes().size(); at += sizeof(uint32_t))
+      demands.push_back({BPF_W, destination + at, wire::Load32(local.bytes(), at)});
+    auto to_next_address = static_cast<uint8_t>(2 * demands.size() + 1);
+    for (const auto& [size, offset, value] : demands) {
+      code.push_back(BPF_STMT(static_cast<uint16_t>(BPF_LD | size | BPF_ABS), static_cast<uint32_t>(offset)));
+      code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, to_next_address -= 2));
     }
     code.push_back(BPF_STMT(BPF_RET | BPF_K, UINT32_MAX));
   }
@@ -65,17 +68,18 @@ size_t DigestOfPacket(ByteView packet) {
 
 }  // namespace
 
+// Newer kernels show a packet to the IP stack before a socket that is bound to IP alone. The witness would then come
+// late, and cost a copy of every packet.
 absl::Status OmittedChecksums::Watch(const IpAddress& local) {
   const std::lock_guard lock(mutex_);
-  auto& [locals, witness] = WitnessOf(local.family());
-  if (locals.empty()) witness = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  locals.push_back(local);
-  const int socket = witness.get();
-  const sockaddr_ll everywhere = {AF_PACKET, htons(local.family() == Family::kIpv4 ? ETH_P_IP : ETH_P_IPV6)};
+  if (locals_.empty()) socket_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  locals_.push_back(local);
+  const int socket = socket_.get();
+  const sockaddr_ll everywhere = {AF_PACKET, htons(ETH_P_ALL)};
   if (socket < 0 || !SetOption(socket, SOL_PACKET, PACKET_AUXDATA, 1) ||
-      !AttachFilter(socket, WitnessFilter(local.family(), locals)) ||
+      !SetOption(socket, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) || !AttachFilter(socket, WitnessFilter(locals_)) ||
       bind(socket, reinterpret_cast<const sockaddr*>(&everywhere), sizeof everywhere) != 0) {
-    locals.pop_back();
+    locals_.pop_back();
     return SystemError("open a packet socket for " + local.ToString());
   }
   SetOption(socket, SOL_SOCKET, SO_RCVBUFFORCE, kWitnessBuffer);
@@ -103,7 +107,7 @@ bool OmittedChecksums::Vouches(const sctp::Datagram& datagram) {
   const size_t digest = DigestOfPacket(datagram.packet);
   const std::lock_guard lock(mutex_);
   for (size_t reads = 0; !Take(young_, digest) && !Take(old_, digest); ++reads) {
-    if (reads == kMostReadsForOne || !ReadOne(datagram.route.local.family())) return false;
+    if (reads == kMostReadsForOne || !ReadOne()) return false;
   }
   return true;
 }
@@ -116,14 +120,15 @@ bool OmittedChecksums::Take(Digests& digests, size_t digest) {
 }
 
 // Returns false if there was none.
-bool OmittedChecksums::ReadOne(Family family) {
+bool OmittedChecksums::ReadOne() {
   buffer_.resize(IP_MAXPACKET + sizeof(ip6_hdr));
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(tpacket_auxdata))> control;
   iovec content = {buffer_.data(), buffer_.size()};
   msghdr message = {nullptr, 0, &content, 1, control.data(), control.size()};
-  const ssize_t size = recvmsg(WitnessOf(family).socket.get(), &message, 0);
+  const ssize_t size = recvmsg(socket_.get(), &message, 0);
   if (size < 0) return false;
   if (!IsNotedAsOmitted(message)) return true;
+  const Family family = buffer_.front() >> 4 == IPVERSION ? Family::kIpv4 : Family::kIpv6;
   if (young_.size() == kDigestsInGeneration) old_ = std::exchange(young_, {});
   ++young_[DigestOfPacket(ByteView(buffer_).first(size).subspan(IpHeaderSize(family)))];
   return true;

@@ -21,18 +21,14 @@ class OmittedChecksums {
 
  private:
   using Digests = absl::flat_hash_map<size_t, uint32_t>;  // and how many packets have each
-  struct Witness {
-    std::vector<IpAddress> locals;
-    FileDescriptor socket;
-  };
 
   static bool Take(Digests& digests, size_t digest);
-  Witness& WitnessOf(Family family) { return witnesses_[family == Family::kIpv4]; }
   bool Vouches(const sctp::Datagram& datagram);
-  bool ReadOne(Family family);
+  bool ReadOne();
 
-  std::mutex mutex_;                  // Any thread may read a source.
-  std::array<Witness, 2> witnesses_;  // Each packet that the host receives passes the filter of its family's.
+  std::mutex mutex_;  // Any thread may read a source.
+  std::vector<IpAddress> locals_;
+  FileDescriptor socket_;
   Bytes buffer_;
   // Of packets that the raw sockets have yet to deliver. Some they never will, so the old ones are forgotten.
   Digests young_;

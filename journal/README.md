@@ -201,7 +201,8 @@ These are in alphabetical order.
 - [steady-path](steady-path.md): A shorter way for the ordinary message, and the huge pages that we built and removed.
 - [one-pool](one-pool.md): One pool of threads for the shards, the packets and the streams.
 - [streams-thread](streams-thread.md): One thread for the busy connections, and a busy application that decodes for itself. **Partly replaced** by [one-pool](one-pool.md).
-- [tls-records](tls-records.md): The gateway encrypts its records without libssl, and how often a message is copied.
+- [copies-of-a-message](copies-of-a-message.md): What the streams' copies cost, and why TLS stays with libssl.
+- [idle-turns](idle-turns.md): A sign of life needs no turn.
 - [structure](structure.md): A type for each role, the models' rules as assertions, two clocks, and what the whole legal range of the timers broke.
 - [stuck-applications](stuck-applications.md): An application that hangs.
 - [switchover](switchover.md): Swap the roles first, and hand over afterwards.

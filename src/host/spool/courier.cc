@@ -120,7 +120,7 @@ absl::Status Courier::Connect(const Pair& pair, const SocketAddress& address) {
 }
 
 absl::StatusOr<Bytes> Courier::Converse(ByteView message) {
-  TlsRecords& session = line_->session->records();
+  TlsSession& session = *line_->session;
   ByteBuffer encrypted;
   session.Encrypt(message, encrypted);
   for (ByteView unsent = encrypted; !unsent.empty();) {

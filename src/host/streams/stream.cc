@@ -40,8 +40,8 @@ Carrier::Received Stream::Decrypt(Scratch& scratch, size_t most) {
       std::span(scratch.received_).first(std::clamp(most, Scratch::kMaxRead, scratch.received_.size())));
   if (!tls_) return received;
   scratch.plain_.clear();
-  tls_->records().Decrypt(received.bytes, scratch.plain_);
-  return {.bytes = scratch.plain_, .drained = received.drained, .ended = received.ended || tls_->records().ended()};
+  tls_->Decrypt(received.bytes, scratch.plain_);
+  return {.bytes = scratch.plain_, .drained = received.drained, .ended = received.ended || tls_->ended()};
 }
 
 void Stream::Send(std::unique_ptr<DeferredBytes> bytes) {
@@ -101,7 +101,7 @@ void Stream::GatherSlice(ByteBuffer& slice) {
 // A failure is left for Read to find, after whatever the other end said last.
 size_t Stream::Offer(ByteView bytes) {
   const std::optional<size_t> written = carrier_->Send(bytes);
-  if (!written) carrier_->ShutDown();
+  if (!written || (tls_ && tls_->ended())) carrier_->ShutDown();
   backlog_ -= written.value_or(0);
   return written.value_or(0);
 }
@@ -117,7 +117,7 @@ bool Stream::WriteSlice() {
   plain.clear();
   encrypted.clear();
   if (backlog_ > 0) GatherSlice(plain);
-  if (tls_) tls_->records().Encrypt(plain, encrypted);
+  if (tls_) tls_->Encrypt(plain, encrypted);
   const ByteView slice = tls_ ? encrypted : plain;
   backlog_ += slice.size() - plain.size();
   Append(refused_, slice.subspan(Offer(slice)));

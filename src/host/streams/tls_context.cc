@@ -41,7 +41,6 @@ TlsContext::TlsContext(const SSL_METHOD* method, Identities identities)
   SSL_CTX_set_options(context_, SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_keylog_callback(context_, TlsSession::OnSecret);
 }
 
 TlsContext::~TlsContext() { SSL_CTX_free(context_); }

@@ -65,30 +65,35 @@ TlsSession::Progress TlsSession::Handshake() {
     const X509* certificate = SSL_get0_peer_certificate(ssl_);
     identity_ = certificate ? CommonName(certificate) : "";
   }
-  BeginRecords();
+  LeaveSocket();
   return Progress::kDone;
 }
 
-void TlsSession::OnSecret(const SSL* ssl, const char* line) {
-  auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-  const bool is_clients = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_clients && !std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-  TlsRecords::Secret& secret = (is_clients ? session.clients_secret_ : session.servers_secret_).emplace();
-  size_t size = 0;
-  HITLESS_ASSERT(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, std::strrchr(line, ' ') + 1, '\0') == 1 &&
-                 size == secret.size());
-}
-
 // OpenSSL does not read ahead, so whatever follows the handshake is still in the socket.
-void TlsSession::BeginRecords() {
-  HITLESS_ASSERT(clients_secret_ && servers_secret_);
-  TlsRecords::Limits limits;
-  const uint8_t asked = SSL_SESSION_get_max_fragment_length(SSL_get0_session(ssl_));
-  if (asked >= TLSEXT_max_fragment_length_512 && asked <= TLSEXT_max_fragment_length_4096)
-    limits.plain_in_record = size_t{256} << asked;
-  const bool is_server = SSL_is_server(ssl_) == 1;
-  records_.emplace(is_server ? *servers_secret_ : *clients_secret_, is_server ? *clients_secret_ : *servers_secret_,
-                   limits);
+void TlsSession::LeaveSocket() {
+  static BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session buffers");
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      Append(*static_cast<TlsSession*>(BIO_get_data(bio))->output_, AsBytes({data, static_cast<size_t>(size)}));
+      return size;
+    });
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
+      ByteView& received = static_cast<TlsSession*>(BIO_get_data(bio))->received_;
+      BIO_set_retry_read(bio);
+      if (received.empty()) return -1;
+      const size_t taken = std::min(received.size(), static_cast<size_t>(size));
+      std::memcpy(data, received.data(), taken);
+      received = received.subspan(taken);
+      return static_cast<int>(taken);
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }();
+  BIO* bio = BIO_new(kMethod);
+  HITLESS_ASSERT(bio);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_, bio, bio);
 }
 
 uint64_t TlsSession::Export(std::string_view label) const {
@@ -96,6 +101,32 @@ uint64_t TlsSession::Export(std::string_view label) const {
   HITLESS_ASSERT(SSL_export_keying_material(ssl_, reinterpret_cast<uint8_t*>(&number), sizeof number, label.data(),
                                             label.size(), nullptr, 0, 0) == 1);
   return number;
+}
+
+void TlsSession::Encrypt(ByteView plain, ByteBuffer& records) {
+  Append(records, std::exchange(alerts_, {}));
+  if (ended_ || plain.empty()) return;
+  output_ = &records;
+  if (records_with_key_ >= records_per_key && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
+    records_with_key_ = 0;
+  records_with_key_ += 1 + (plain.size() - 1) / kMaxPlainInRecord;
+  size_t written = 0;
+  ended_ = !SSL_write_ex(ssl_, plain.data(), plain.size(), &written);
+  if (ended_) ERR_clear_error();
+  output_ = &alerts_;
+}
+
+void TlsSession::Decrypt(ByteView records, ByteBuffer& plain) {
+  for (received_ = records; !ended_ && !received_.empty();) {
+    const size_t before = plain.size();
+    size_t size = 0;
+    if (!SSL_read_ex(ssl_, Extend(plain, kMaxPlainInRecord), kMaxPlainInRecord, &size)) {
+      size = 0;
+      ended_ = SSL_get_error(ssl_, 0) != SSL_ERROR_WANT_READ;
+      if (ended_) ERR_clear_error();
+    }
+    plain.Truncate(before + size);
+  }
 }
 
 }  // namespace hitless::host

@@ -78,3 +78,21 @@ The sidecar cannot read the descriptors or the memory of a caller that has just 
 - The sidecar's descendants all counted as the program's. After `server & exec hitless exec` one is not, and a write to it was repeated. A process must now bear the filter, and not descend from a child that the sidecar had at its start.
 - To take input was thought to tell nothing. But a pipe that outlives the program shows how far it had come, and a relay lost 98 orders. Reads of inherited descriptors now wait for the earlier sends.
   The filter knows only their numbers, so a copy of one, or a named pipe, makes every send wait.
+
+## Open5GS's AMF
+
+The AMF logs eight lines for an Initial UE Message, each to standard error and to a file, and then answers. The next message's first line shows that this answer's `send` has returned. So each message needs one round trip to the pair, and no batch helps.
+Our generator keeps 16 registrations with unknown GUTIs open, which the AMF answers with Identity Requests. It ran on four cores of a busy machine, 1,200 or 2,500 messages at a time.
+
+| messages a second | WAL on a shared disk | WAL in memory |
+| --- | --- | --- |
+| over a local socket, with no sidecar | 9,683 | |
+| 2.0.1 | 609, 605, 562 | 532, 647 |
+| with [gathered syncs](gathering-syncs.md#a-thread-that-waits-says-so) | 469 | 532, 678 |
+| **with `Hurry`, and a bell for held lines** | 611; and 77 in one run, whose cause we did not trace | 689, 664 |
+| the same, with Linux 6.6's synchronous wake-up | 301, 595 | 555, 706 |
+
+An effect behind a held line used to look once a millisecond whether that was written. The thread that writes it now rings. The synchronous wake-up gained nothing that we could see, and was removed.
+
+**The target, half of the rate over a local socket, is missed: it is 6 to 7%.** An earlier study had 35%, on a host where the AMF itself took 1.3 ms for a message. Here it takes 0.1, its 16 stopped writes take 0.55, and the round trip 0.75.
+Half is within reach only if the program's own work takes as long as the other two. To hold writes to files and sockets, as those to standard error are held, would spare the round trip. It was not built: a program would be told that it has stored what it has not.

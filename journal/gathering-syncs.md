@@ -35,3 +35,8 @@ Echoes of 250 bytes on 2,000 associations, with both WALs on loop devices in mem
 
 **The price is up to 2.5 ms each way under a light load.** At the rated load a batch has 8 KiB after a third of a millisecond. An interval of 1.5 ms would give about 220 TB a year (computed).
 The simulator gathers only with `--shards`, so that the seeds of known bugs keep their histories.
+
+## A thread that waits says so
+
+The rule cannot see one application that waits for each commit while other facts keep coming, as an AMF's peers keep it. Under `hitless exec` Open5GS fell from 609 to 469 messages a second (one run each, on a shared disk).
+So the library sends `Hurry` when a thread waits for an acceptance, and the batch is then sealed at once. Such a program wears the disks as it did with 2.0.1.

@@ -67,6 +67,7 @@ Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outl
   const Duration wanted = std::max(role_.ping_interval, is_idle_worker ? frame::kRoleInterval * 3 / 5 : 0s);
   const Duration interval =
       std::clamp(wanted, frame::kPingInterval, std::max<Duration>(frame::kPingInterval, options_.silence_timeout / 4));
+  if (std::exchange(hurries_, false) && role_.serving && role_.revision >= 3) AppendRecord(output_, frame::Hurry{});
   // Among requests too, so that the gateway can tell how long those have waited.
   if (announced_ != presence || echoed_ != role_.stamp || now >= pinged_at_ + interval) {
     echoed_ = role_.stamp;

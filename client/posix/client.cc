@@ -198,11 +198,17 @@ class ThreadedClient : public Client {
   Status AwaitAcceptance(Ticket ticket, Duration timeout) override {
     std::unique_lock lock(mutex_);
     if (timeout > 0s) {
+      if (core_.Acceptance(ticket) == Status::kTimedOut) core_.Hurry();
       Flush(lock);
       lock.lock();
       AwaitProgress(lock, timeout, [&] { return core_.Acceptance(ticket) != Status::kTimedOut; });
     }
     return core_.Acceptance(ticket);
+  }
+
+  void Hurry() override {
+    const std::lock_guard lock(mutex_);
+    core_.Hurry();
   }
 
   Result Mark(Duration timeout) override {

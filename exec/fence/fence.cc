@@ -22,6 +22,7 @@ void Fence::OnStarted() {
     return work_.FenceEverySend(fmt::format("it cannot be given a seccomp filter ({})", strerror(error)));
   }
   poller_.Watch(filter_.descriptor(), Poller::Source::kFence, 0, EPOLLIN | EPOLLET);
+  poller_.Watch(output_.bell(), Poller::Source::kFence, 0, EPOLLIN | EPOLLET);
 }
 
 // A program that makes call after call must not keep the sidecar from its other work.
@@ -87,8 +88,8 @@ void Fence::Refuse(const seccomp_notif& call) {
   must_end_program_ = true;
 }
 
-Instant Fence::Turn() {
-  constexpr Duration kLookForOutput = 1ms;
+void Fence::Turn() {
+  output_.SetAwaited(!waiters_.empty());
   output_.Release(work_);
   if (!waiters_.empty()) work_.NoteStir();
   for (; !waiters_.empty(); waiters_.pop_front()) {
@@ -101,10 +102,9 @@ Instant Fence::Turn() {
       }
       continue;
     }
-    if (commons_.output_passed < waiter.output && !commons_.output_is_journal) return Now() + kLookForOutput;
+    if (commons_.output_passed < waiter.output && !commons_.output_is_journal) return;
     filter_.Continue(waiter.call);
   }
-  return kNever;
 }
 
 void Fence::Finish() {

@@ -25,8 +25,8 @@ class Fence {
   void Confine() const { filter_.Install(); }  // in the child that is to become the program
   void OnStarted();
   void OnCalls();
-  // Call it whenever a fate may have changed. Returns when it is next due in any case.
-  Instant Turn();
+  // Call it whenever a fate may have changed.
+  void Turn();
   // Once no fate can change any more. It passes on the rest of the output.
   void Finish();
 

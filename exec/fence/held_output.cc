@@ -73,6 +73,7 @@ void HeldOutput::PassOldest(bool undone) {
   Print(undone ? Marked(kUndone, text, in_marked_line_) : std::move(text), [this, size](bool is_written) {
     if (!is_written) has_failed_ = true;
     commons_.output_passed += size;
+    if (is_awaited_) eventfd_write(bell_.get(), 1);
   });
 }
 

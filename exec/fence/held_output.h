@@ -1,10 +1,13 @@
 #pragma once
 
+#include <sys/eventfd.h>
+
 #include <deque>
 #include <string>
 
 #include "fence/open_work.h"
 #include "own_call.h"
+#include "sidecar/system.h"
 
 namespace hitless::exec {
 
@@ -28,6 +31,9 @@ class HeldOutput {
   size_t room() const;
   void Hold(std::string text, uint64_t mark);
   void Release(const OpenWork& work);
+  // While it is awaited, the bell is rung whenever a write has been passed on.
+  void SetAwaited(bool is_awaited) { is_awaited_ = is_awaited; }
+  int bell() const { return bell_.get(); }
   // Takes the rest for undone, and passes it on.
   void Finish();
 
@@ -46,6 +52,8 @@ class HeldOutput {
   size_t dropped_ = 0;  // bytes
   bool in_marked_line_ = false;
   std::atomic<bool> has_failed_ = false;
+  std::atomic<bool> is_awaited_ = false;
+  Descriptor bell_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};  // Only its edges count.
 };
 
 }  // namespace hitless::exec

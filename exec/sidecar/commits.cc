@@ -246,6 +246,7 @@ void Commits::Commit(Kind kind) {
       context_.inflow.Feed();
       has_moved_on = true;
     }
+    if (is_awaited()) context_.uplink->client().Hurry();
     const Uplink::Outcome outcome = context_.uplink->Commit({kind == Kind::kClean, collected_, HasAllWrites()});
     if (has_moved_on && outcome != Uplink::Outcome::kAsAsked) cadence_.OnRead(context_.now);  // They need another rest.
     if (outcome == Uplink::Outcome::kTableFull) context_.receipts.MakeRoom();

@@ -153,7 +153,7 @@ class Supervisor : private OpenWork {
 
   void Run(const std::string& library) {
     for (Instant due = Now(); !stack_->has_left() || program_.is_running(); due = stack_->Turn()) {
-      due = std::min(due, fence_.Turn());
+      fence_.Turn();
       Steer(library);
       if (Now() >= publish_at_) PublishCounters();
       for (const epoll_event& event : poller_.Wait(due)) Dispatch(event);

@@ -231,6 +231,7 @@ class Recorder {
  public:
   virtual ~Recorder() = default;
   virtual void Record(const Fact& fact) = 0;
+  virtual void Hurry() {}  // Somebody can do nothing until the facts of this turn are safe.
   virtual size_t unreplicated_commits() const { return 0; }
   // No fact of a later level may be recorded.
   virtual FormatLevel format() const { return kLatestFormat; }

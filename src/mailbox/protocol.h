@@ -294,6 +294,12 @@ struct Inspect {
   static void Fields(auto& self, auto&& visit) { visit(self.association); }
 };
 
+// A thread of the application waits until its requests so far are accepted. Revision 3.
+struct Hurry {
+  static constexpr uint8_t kType = 23;
+  static void Fields(auto& /*self*/, auto&& /*visit*/) {}
+};
+
 // Answers YieldAsked. The instance is deposed here, so the requests that follow are dropped.
 struct Yield {
   static constexpr uint8_t kType = 10;
@@ -310,7 +316,7 @@ struct SetAside {
 
 using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
                                  ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield,
-                                 RelayCommit, ReportCommits, AskCommits, AskKept>;
+                                 RelayCommit, ReportCommits, AskCommits, AskKept, Hurry>;
 
 // From the gateway.
 

@@ -161,6 +161,15 @@ void Server::OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<Read
   if (refusal->fault != Fault::kVersion) succession_.OnDeparted(instance);
 }
 
+bool Server::SayNothingNew(ConnectionId id, std::span<const ReadFrame> frames) const {
+  const auto found = connections_.find(id);
+  return found != connections_.end() && std::ranges::all_of(frames, [&was = *found->second](const ReadFrame& read) {
+           const auto* const ping = std::get_if<frame::Ping>(std::get_if<frame::FromLibrary>(&read.content));
+           return ping && !was.candidacy && ping->instance == was.instance && ping->occupation == was.occupation &&
+                  ping->outlived == was.outlived;
+         });
+}
+
 // The library repeats its requests to the survivor, so a crash that one can cause would take both machines. But a
 // request that has been begun must be carried out whole, and only the end of the process can take it back.
 std::optional<Refusal> Server::HandleOrFail(Connection& connection, ReadFrame& read) {
@@ -208,6 +217,10 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
           [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
           [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
           [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.sends); },
+          [&](const frame::Hurry&) {
+            if (attachment) serving_->service.recorder.Hurry();
+            return Outcome();
+          },
           [&](const frame::Yield&) {
             if (attachment) serving_->ownerships.Depose(connection, Ending::kAsked);
             return Outcome();

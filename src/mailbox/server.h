@@ -56,6 +56,8 @@ class Server {
   // The two halves of that. A host may do the first itself.
   std::vector<ReadFrame> Read(ConnectionId id, ByteView bytes);
   void OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<ReadFrame> frames);
+  // They are only pings, which are like the last.
+  bool SayNothingNew(ConnectionId id, std::span<const ReadFrame> frames) const;
   void OnClosed(ConnectionId id);               // by the other end
   void OnHungUp(Instant now, ConnectionId id);  // by this one
 

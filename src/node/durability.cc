@@ -65,8 +65,8 @@ void Durability::TellMateOfDisk() {
 }
 
 Instant Durability::EndTurn() {
-  const bool gathers =
-      wal() && wal()->is_whole() && !wal()->follower().wants_turn() && !(mate_ && mate_->follower().wants_turn());
+  const bool gathers = !log().PollHurried() && wal() && wal()->is_whole() && !wal()->follower().wants_turn() &&
+                       !(mate_ && mate_->follower().wants_turn());
   const Instant seal_at = gathering_.SealAt(context_.watch.now(), gathers ? wal()->follower().unsealed() : 0);
   if (seal_at > context_.watch.now()) return std::min(seal_at, WeighDisks());
   TellMateOfDisk();

@@ -19,6 +19,8 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
   bool RecordIfItFits(const sctp::Fact& fact) override { return Take(fact); }
+  void Hurry() override { is_hurried_ = true; }
+  bool PollHurried() { return std::exchange(is_hurried_, false); }
   FormatLevel format() const override { return replica_.format; }
   // It does nothing if that level is in force already.
   void RaiseFormat(FormatLevel level);
@@ -82,6 +84,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   replication::LogIndex latest_;
   replication::LogIndex released_;
   bool turn_has_facts_ = false;
+  bool is_hurried_ = false;
   bool lacks_wal_ = false;
   uint8_t marked_parts_ = 0;  // of the latest fork
 };

@@ -85,7 +85,7 @@ void Node::OnProtocolUnreachable(Instant now, const sctp::Datagram& quoted) {
   if (primary()) primary()->engine().OnProtocolUnreachable(now, quoted);
 }
 
-void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
+Node::Input Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.watch.Advance(now);
   const bool understood = context_.mate.OnHeartbeat(network, heartbeat, &context_.arbiter);
   context_.counters.malformed_from_mate += !understood;
@@ -97,6 +97,9 @@ void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
         Severity::kAlarm, "mate_misunderstood",
         "The mate's heartbeats make no sense: its version is too far from this one's, or it has this node's name.");
   }
+  // The next turn comes within an interval, and then renews the fence.
+  const bool lease_lasts = fence_ >= now + 3 * context_.config.pair.heartbeat_interval;
+  return is_calm() && lease_lasts && context_.mate.said_nothing_new() ? Input::kRoutine : Input::kNews;
 }
 
 void Node::OnBroadcast(Instant now, ByteView message) {
@@ -171,15 +174,18 @@ void Node::OnApplicationOpened(ConnectionId id, std::string application) {
   server_.OnOpened(id, std::move(application));
 }
 
-void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
+Node::Input Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
   std::vector<mailbox::ReadFrame> frames = server_.Read(id, bytes);
-  OnApplicationFrames(now, id, bytes.size(), frames);
+  return OnApplicationFrames(now, id, bytes.size(), frames);
 }
 
-void Node::OnApplicationFrames(Instant now, ConnectionId id, size_t bytes, std::span<mailbox::ReadFrame> frames) {
+Node::Input Node::OnApplicationFrames(Instant now, ConnectionId id, size_t bytes,
+                                      std::span<mailbox::ReadFrame> frames) {
   context_.watch.Advance(now);
+  const bool is_routine = is_calm() && server_.SayNothingNew(id, frames);
   server_.OnFrames(now, id, bytes, frames);
   if (primary()) primary()->OnRequestsRead(bytes);
+  return is_routine ? Input::kRoutine : Input::kNews;
 }
 
 void Node::OnApplicationClosed(ConnectionId id) { server_.OnClosed(id); }

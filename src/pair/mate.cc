@@ -33,6 +33,7 @@ Mate::Mate(const Config& config, const Watch& watch, uint64_t process, FormatLev
 }
 
 bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) {
+  said_nothing_new_ = false;
   const auto raw = TakeRecord(bytes);
   if (const auto notice = raw ? DecodeRecordAs<DeathNotice>(*raw) : std::nullopt) {
     OnDeath(*notice);
@@ -62,6 +63,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   const auto index = Index(network);
   if (heartbeat.sequence == sequences_[index]) repeated_at_[index] = watch_.awake();
   if (heartbeat.sequence <= sequences_[index]) return true;
+  said_nothing_new_ = answers_us && Hears(network) && said == node_status();
   sequences_[index] = heartbeat.sequence;
   if (answers_us) heard_at_[index] = watch_.awake();
 

@@ -43,6 +43,7 @@ class Mate {
   Duration since_round_trip() const { return watch_.AwakeSince(round_trip_at_); }
   // For how long it has been saying that it hears us on no network.
   Duration deaf_for() const { return deaf_since_ ? watch_.AwakeSince(*deaf_since_) : 0s; }
+  bool said_nothing_new() const { return said_nothing_new_; }  // in the last heartbeat, but that it lives
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
   // The latest level that it knows, as it last said.
   FormatLevel format() const;
@@ -134,6 +135,7 @@ class Mate {
   Stutter stutter_;
   Duration claimed_timeout_{};  // also by a process that has not answered us: a recording can only make us wait
   bool hung_up_ = false;
+  bool said_nothing_new_ = false;
   bool has_died_ = false;
   Incarnation waited_for_;
   Lease lease_held_;

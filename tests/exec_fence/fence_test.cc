@@ -115,6 +115,20 @@ TEST_F(FenceTest, StdioReachesAFileOnlyOnceTheEarlierWorkIsSafe) {
   EXPECT_EQ(TextOf(ledger), "entry");
 }
 
+TEST_F(FenceTest, EffectBehindAHeldLineGoesOnAsSoonAsThatIsWritten) {
+  ASSERT_TRUE(IsStopped([&] {
+    Put(STDERR_FILENO, "line\n");
+    mkdir(ledger.c_str(), 0700);
+  }));
+  poller.Wait(Now());
+  work.fates[1] = Fate::kSafe;
+  fence->Turn();
+  EXPECT_EQ(Output(), "line\n");
+  EXPECT_FALSE(poller.Wait(Now()).empty());
+  RunToEnd();
+  EXPECT_TRUE(fs::exists(ledger));
+}
+
 TEST_F(FenceTest, EffectOfUndoneWorkNeverHappens) {
   ASSERT_TRUE(IsStopped([&] { mkdir(ledger.c_str(), 0700); }));
   work.fates[1] = Fate::kVoid;

@@ -106,6 +106,9 @@ class Client {
 
   // In bytes, of which each send takes 64 more than its size. Zero unless this instance has that association.
   virtual size_t SendBufferOf(Association /*association*/) { return 0; }
+  // Says that the next request will be waited for, so that the pair does not let it gather others for its disks.
+  // AwaitAcceptance with a timeout does so by itself.
+  virtual void Hurry() {}
 };
 
 const char* Describe(Status status);

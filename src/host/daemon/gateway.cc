@@ -98,7 +98,7 @@ absl::Status Gateway::Start() {
 absl::Status Gateway::MeetMateAndArbiter() {
   for (const pair::Network network : pair::kNetworks) {
     auto socket = HeartbeatSocket::Open(config_, network, loop_, log_, [this, network](ByteView heartbeat) {
-      node_.OnHeartbeat(Now(), network, heartbeat);
+      Note(node_.OnHeartbeat(Now(), network, heartbeat));
     });
     if (!socket.ok()) return socket.status();
     heartbeats_.push_back(*std::move(socket));
@@ -171,20 +171,28 @@ Instant Gateway::Turn() {
                   pool_.Dispatch(now, node_.pace().gather > 0s ? next_round_at_ : Now() + kSpareTimeWithoutRounds));
 }
 
+void Gateway::Note(node::Node::Input input) {
+  input == node::Node::Input::kRoutine ? loop_.NoteRoutine() : void(node_due_ = kLongAgo);
+}
+
+// A turn after a sleep runs cold code, and takes several times as long as reading a sign of life.
 Instant Gateway::RunNode(Instant now) {
   if (node_.may_exit()) return now;
+  const bool has_polled_packets = std::exchange(packets_seen_, peers_.packets_received()) != peers_.packets_received();
+  const bool is_idle = node_.pace().gather == 0s && !has_polled_packets;
+  if (!loop_.PollNews() && is_idle && now < node_due_) return node_due_;
   FollowHost(now);
   RepeatRouteTrials(now);
   peers_.WatchBacklog(now);
   node_.OnHostLoad(MeasureLoad(now));
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
-  const Instant deadline = node_.Turn(now, gathers_);
+  node_due_ = node_.Turn(now, gathers_);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
   kernel_->SetLone(node_.is_lone_primary());
   pool_.UseWorkers(node_.pace().uses_threads);
   peers_.SetPace(node_.pace(), node_.is_calm());
   connections_.SetPace(node_.pace());
-  return deadline;
+  return node_due_;
 }
 
 void Gateway::FollowHost(Instant now) {
@@ -362,15 +370,17 @@ void Gateway::OnBytes(Party party, ConnectionId id, ByteView bytes) {
 }
 
 void Gateway::OnFrames(ConnectionId id, size_t bytes, std::span<mailbox::ReadFrame> frames) {
-  node_.OnApplicationFrames(Now(), id, bytes, frames);
+  Note(node_.OnApplicationFrames(Now(), id, bytes, frames));
 }
 
 void Gateway::OnClosed(Party party, ConnectionId id) {
+  Note(node::Node::Input::kNews);
   if (couriers_.Has(id)) return couriers_.OnClosed(id);
   party == Party::kMate ? node_.OnLinkClosed(Now(), id) : node_.OnApplicationClosed(id);
 }
 
 void Gateway::OnHungUp(Party party, ConnectionId id) {
+  Note(node::Node::Input::kNews);
   party == Party::kMate || couriers_.Has(id) ? OnClosed(party, id) : node_.OnHungUpOnApplication(Now(), id);
 }
 

@@ -59,6 +59,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   absl::Status MeetMateAndArbiter();
   Instant HearMateUntilNow();
   bool WaitsForHungHelper(Instant now);
+  void Note(node::Node::Input input);
   Instant RunNode(Instant now);
   node::HostLoad MeasureLoad(Instant now);
   size_t MeasureWaste(Instant now);
@@ -146,6 +147,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
   size_t wasted_memory_ = 0;
   Instant waste_measured_at_ = kLongAgo;
   Instant turn_began_at_ = kLongAgo;
+  Instant node_due_ = kLongAgo;
+  uint64_t packets_seen_ = 0;  // by the node's last turn
   Instant next_round_at_ = kLongAgo;
   bool gathers_ = false;  // The load is left for the next round.
   Instant heard_until_ = kLongAgo;

@@ -82,7 +82,9 @@ void EventLoop::Call(Watch& watch) {
     std::erase(rung_, &watch);
   }
   handler_began_ = Now();
+  is_routine_ = false;
   watch.handler_();
+  has_news_ = has_news_ || !is_routine_;
 }
 
 bool EventLoop::Control(int operation, Watch& watch) {

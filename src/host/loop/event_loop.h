@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "host/system/channel.h"
 #include "host/system/clock.h"
@@ -34,6 +35,10 @@ class EventLoop {
   // because on a crowded host any count is too many.
   bool has_time(int percent) const { return Now() < handler_began_ + budget_ * percent / 100; }
 
+  // Whether any handler has run since the last call, but for those that have said meanwhile that it was routine.
+  bool PollNews() { return std::exchange(has_news_, false); }
+  void NoteRoutine() { is_routine_ = true; }
+
   // Has the loop's thread run `task` soon, as control.
   void Post(std::function<void()> task);
 
@@ -54,6 +59,8 @@ class EventLoop {
   size_t rotation_ = 0;
   Duration budget_{};
   Instant handler_began_;
+  bool is_routine_ = false;
+  bool has_news_ = false;
   FileDescriptor alarm_ = NewBell();  // Nobody reads it, since only its edges count.
   Mutex mutex_;
   std::vector<std::function<void()>> tasks_;  // These three are under that.

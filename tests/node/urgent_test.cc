@@ -1,0 +1,91 @@
+// What is worth a turn of its own, or a sync.
+
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+namespace frame = mailbox::frame;
+using Input = Node::Input;
+
+class Urgent : public testing::Test {
+ protected:
+  Urgent() {
+    pair.suspect_after = 28ms;  // The lease then lasts, whichever node's heartbeat comes first.
+    pair.wal_slack = kMiB;
+    pair.configure = [](pair::Config& config) { config.heartbeat_interval = 4ms; };
+    pair.Form();
+    pair.tick = 500us;
+    pair.Bid(Side::kA, kInstance, 65536);
+    pair.Greet(Side::kB, "echo");
+    for (int pings = 0; pings < 30; ++pings) Idle(10ms);
+  }
+
+  void Idle(Duration duration) {
+    for (const Side side : kSides) pair.BeforeNextTurn(side, kPing);
+    pair.RunFor(duration);
+  }
+
+  // Returns whether the turn seals a batch.
+  bool Commit(bool hurries) {
+    const uint64_t before = pair.node(Side::kA).counters().link_batches;
+    pair.BeforeNextTurn(Side::kA, frame::Commit{.first = {++requests}, .checkpoint = Bytes(4)});
+    if (hurries) pair.BeforeNextTurn(Side::kA, frame::Hurry{});
+    pair.RunFor(pair.tick);
+    return pair.node(Side::kA).counters().link_batches > before;
+  }
+
+  static constexpr mailbox::InstanceId kInstance{1};
+  static constexpr frame::Ping kPing{.instance = kInstance};
+  fuzz::SmallPair pair;
+  uint64_t requests = 0;
+};
+
+TEST_F(Urgent, PingNeedsATurnOnlyIfItDiffersFromTheLast) {
+  ASSERT_TRUE(pair.node(Side::kA).is_calm());
+  EXPECT_EQ(pair.BeforeNextTurn(Side::kA, kPing), Input::kRoutine);
+  EXPECT_EQ(pair.BeforeNextTurn(Side::kA, frame::Credit{1}), Input::kNews);
+  frame::Ping ping = kPing;
+  ping.outlived = {1};
+  EXPECT_EQ(pair.BeforeNextTurn(Side::kA, ping), Input::kNews);
+  ping.occupation = frame::Occupation::kAtRest;
+  EXPECT_EQ(pair.BeforeNextTurn(Side::kA, ping), Input::kNews);
+  EXPECT_EQ(pair.BeforeNextTurn(Side::kA, ping), Input::kRoutine);
+}
+
+TEST_F(Urgent, EveryPingNeedsATurnWhileTheMateIsSilent) {
+  pair.paused = Side::kB;
+  Idle(15ms);
+  EXPECT_EQ(pair.BeforeNextTurn(Side::kA, kPing), Input::kNews);
+}
+
+TEST_F(Urgent, HeartbeatNeedsATurnIfItSaysSomethingNew) {
+  pair.heartbeats_with_news = 0;
+  Idle(20ms);
+  EXPECT_EQ(pair.heartbeats_with_news, 0);
+  pair.SetMaintenance(Side::kB, true);
+  Idle(2 * pair.tick);
+  EXPECT_GT(pair.heartbeats_with_news, 0);
+}
+
+TEST_F(Urgent, HeartbeatNeedsATurnIfTheLeaseRunsLow) {
+  pair.carries_heartbeats = [](pair::Network) { return false; };
+  Idle(8ms);
+  pair.carries_heartbeats = [](pair::Network) { return true; };
+  pair.heartbeats_with_news = 0;
+  Idle(5ms);
+  EXPECT_GT(pair.heartbeats_with_news, 0);
+}
+
+TEST_F(Urgent, CommitThatAThreadWaitsForGathersNoOthers) {
+  if (!fuzz::SmallPair::kAsShipped) GTEST_SKIP() << "Without a WAL nothing gathers.";
+  EXPECT_TRUE(Commit(/*hurries=*/false));
+  EXPECT_FALSE(Commit(/*hurries=*/false));
+  EXPECT_TRUE(Commit(/*hurries=*/true));
+  EXPECT_FALSE(Commit(/*hurries=*/false));
+}
+
+}  // namespace
+}  // namespace hitless::node

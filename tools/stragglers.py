@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Shows when the messages of a kept run were late, and every chunk of the associations that waited longest.
 
-    tools/stragglers.py [--slowest N] [--step MS] RUN
+    tools/stragglers.py [--slowest N] [--step MS] [--after MS] RUN
 
 Times are in milliseconds from the first fault. A stretch lists the longest wait of the messages that fell due in each step.
 A chunk is its time, its sender (a, b, or p for the peer), and D with a TSN, S with the cumulative TSN, or its type.
@@ -57,7 +57,7 @@ def history(message: Any, inbound: bool, chunks: Array, zero: int) -> str:
     return f"{len(data)} chunks, sent {' '.join(word(each, zero) for each in copies)}: {' '.join(words)}"
 
 
-def main(run: Path, slowest: int, step: int) -> None:
+def main(run: Path, slowest: int, step: int, after: int) -> None:
     manifest = json.loads((run / "manifest.json").read_text())
     zero = manifest["faults"][0]["begin_ns"]
     joined = [at for at in logged_at(run, "Now catching") if at > zero]
@@ -68,7 +68,7 @@ def main(run: Path, slowest: int, step: int) -> None:
         print(f"{name} from {-2 * step}: {stretch(messages, zero - 2 * step * MS, step, 12)}")
         if joined:
             print(f"{name} from {(joined[0] - zero) / MS:.0f}: {stretch(messages, joined[0], 2 * step, 12)}")
-        late = messages[waits(messages) > 150]
+        late = messages[(waits(messages) > 150) & (messages["due"] > zero + after * MS)]
         late = late[np.argsort(-waits(late))]
         worst = late[np.sort(np.unique(late["association"], return_index=True)[1])]
         print(f"{name} associations over 150, 250, 350 ms:", *((waits(worst) > ms).sum() for ms in (150, 250, 350)))
@@ -82,5 +82,6 @@ if __name__ == "__main__":
     parser.add_argument("run", type=Path)
     parser.add_argument("--slowest", type=int, default=2)
     parser.add_argument("--step", type=int, default=100, metavar="MS")
+    parser.add_argument("--after", type=int, default=-1000, metavar="MS", help="leaves out stragglers due before that")
     options = parser.parse_args()
-    main(options.run, options.slowest, options.step)
+    main(options.run, options.slowest, options.step, options.after)

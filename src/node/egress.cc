@@ -32,7 +32,7 @@ void Egress::Transmit(sctp::Datagram datagram) {
   if (IsOwn(datagram.route.local)) return context_.environment.SendPacket(datagram);
   const Side side = context_.config.pair.side;
   const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, side, datagram.route.remote.family());
-  const bool may_send_as_mate = context_.config.pair.adoption || context_.steering.Holds(Other(side));
+  const bool may_send_as_mate = MaySendAsMate();
   // A mate that seems cut off may only be waiting for us to confirm the one address that it can reach.
   const bool hopeless = (own || may_send_as_mate) && IsMateCutOff() && !sctp::IsLoneHeartbeat(datagram);
   const bool spares_link = SparesLink() && !sctp::IsLoneHeartbeat(datagram);
@@ -48,21 +48,22 @@ void Egress::Transmit(sctp::Datagram datagram) {
   }
 }
 
+// Only a heavy load makes lists. They would add half to the log's one stream, so they leave from here wherever they
+// may.
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
-  const bool is_adopted = context_.steering.Holds(Other(context_.config.pair.side)) && !MateServes();
-  if (IsOwn(packets->local) || is_adopted || SparesLink()) return context_.environment.SendPackets(packets);
-  if (OfferToMate(packets)) return;
+  const bool needs_mate = !MaySendAsMate() || (MateServes() && MissesPeers());
+  if (IsOwn(packets->local) || !needs_mate) return context_.environment.SendPackets(packets);
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
 }
 
-// After a rejoin, every peer that has had no timeout still writes to the mate's address.
-bool Egress::OfferToMate(const sctp::SharedPackets& packets) {
-  if (context_.mate.format() < FormatLevel::k3_0 || !MateServes() || IsMateCutOff()) return false;
-  if (!mate_->HasRoomForPackets() || !context_.link.OfferEmits(mate_->session()->connection, epoch_, packets))
-    return false;
-  context_.counters.packets_sent_through_mate += packets->datagrams.size();
-  mate_->link_gauge().OnPacketSent(packets->size);
-  return true;
+bool Egress::MaySendAsMate() const {
+  return context_.config.pair.adoption || context_.steering.Holds(Other(context_.config.pair.side));
+}
+
+bool Egress::MissesPeers() const {
+  using enum pair::Check;
+  const auto fails = [&](pair::Check check) { return context_.verdict.Fails(context_.config.pair.side, check); };
+  return std::ranges::any_of(std::array{kPeers, kSomePeers, kLoss}, fails);
 }
 
 // The log needs all of a link that has lately been the limit, and with adoption the packets can do without it.

@@ -34,7 +34,8 @@ class Egress {
 
   void Send(Samples samples);
   bool SparesLink() const;
-  bool OfferToMate(const sctp::SharedPackets& packets);
+  bool MaySendAsMate() const;
+  bool MissesPeers() const;
 
   Context& context_;
   const Epoch epoch_;

@@ -11,22 +11,26 @@ namespace hitless::node {
 class LastBatches {
  public:
   // Before a batch is applied. Its output leaves within `output_lag`, if the primary lives.
-  void Add(AwakeTime now, uint64_t touch_count, Duration output_lag) {
-    batches_.push_back({now, touch_count});
-    while (batches_.front().arrived_at < now - output_lag) batches_.pop_front();
+  void Add(AwakeTime now, uint64_t touch_count, size_t bytes, Duration output_lag) {
+    batches_.push_back({now, touch_count, bytes});
+    bytes_ += bytes;
+    for (; batches_.front().arrived_at < now - output_lag; batches_.pop_front()) bytes_ -= batches_.front().bytes;
   }
 
   // What sctp::TcbTable::touch_count was before them.
   uint64_t touch_count() const { return batches_.empty() ? 0 : batches_.front().touch_count; }
+  size_t bytes() const { return bytes_; }
   AwakeTime ended_at() const { return batches_.empty() ? kNeverAwake : batches_.back().arrived_at; }
 
  private:
   struct Batch {
     AwakeTime arrived_at;
     uint64_t touch_count;
+    size_t bytes;
   };
 
   std::deque<Batch> batches_;
+  size_t bytes_ = 0;
 };
 
 }  // namespace hitless::node

@@ -3,28 +3,6 @@
 #include "replication/segment_reader.h"
 
 namespace hitless::node {
-namespace {
-
-class DeferredEmits final : public DeferredBytes {
- public:
-  DeferredEmits(Epoch epoch, sctp::SharedPackets packets) : epoch_(epoch), packets_(std::move(packets)) {}
-
-  size_t size() const override {
-    return kRecordLengthSize + EncodedSize(link::Emits::kType, link::Emits{}) + packets_->size -
-           packets_->datagrams.size() * (sizeof(sctp::Datagram) - EncodedSize(sctp::Datagram{}));
-  }
-  void WriteTo(uint8_t* to) const override {
-    HITLESS_ASSERT(kRecordLengthSize + EncodedSize(link::Emits::kType, epoch_, packets_->datagrams) == size());
-    for (const sctp::Datagram& datagram : packets_->datagrams) sctp::PrefetchPacket(datagram);
-    EncodeAt(to, static_cast<uint32_t>(size() - kRecordLengthSize), link::Emits::kType, epoch_, packets_->datagrams);
-  }
-
- private:
-  Epoch epoch_;
-  sctp::SharedPackets packets_;
-};
-
-}  // namespace
 
 void Link::OnOpened(ConnectionId id) {
   streams_.emplace(id, std::make_shared<RecordStream>(replication::kMaxBatchSize));
@@ -48,9 +26,9 @@ void Link::SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& bat
   environment_.Send(id, encoded_);
 }
 
-bool Link::HasRoom(ConnectionId id) const {
-  constexpr size_t kBacklogLimit = 2 * kMiB;
-  return environment_.Backlog(id) <= kBacklogLimit;
+bool Link::HasRoom(ConnectionId id, size_t room) const {
+  constexpr size_t kLeastRoom = 2 * kMiB;
+  return environment_.Backlog(id) <= std::max(room, kLeastRoom);
 }
 
 bool Link::Offer(ConnectionId id, const link::Message& message) {
@@ -59,15 +37,9 @@ bool Link::Offer(ConnectionId id, const link::Message& message) {
   return true;
 }
 
-bool Link::OfferAll(ConnectionId id, const SharedBytes& messages) {
-  if (!HasRoom(id)) return false;
+bool Link::OfferAll(ConnectionId id, const SharedBytes& messages, size_t room) {
+  if (!HasRoom(id, room)) return false;
   environment_.SendShared(id, messages);
-  return true;
-}
-
-bool Link::OfferEmits(ConnectionId id, Epoch epoch, sctp::SharedPackets packets) {
-  if (!HasRoom(id)) return false;
-  environment_.SendDeferred(id, std::make_unique<DeferredEmits>(epoch, std::move(packets)));
   return true;
 }
 

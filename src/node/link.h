@@ -110,24 +110,16 @@ struct OnDisk {
   }
 };
 
-// From FormatLevel::k3_0 on, these two take the place of many Relay or Emit. The first has only plain DATA and SACKs.
+// From FormatLevel::k3_0 on, this takes the place of many Relay. It has only plain DATA and SACKs.
 struct Relays {
   static constexpr uint8_t kType = 12;
   std::vector<sctp::Datagram> datagrams;
   static void Fields(auto& self, auto&& visit) { visit(self.datagrams); }
 };
 
-struct Emits {
-  static constexpr uint8_t kType = 13;
-  Epoch epoch;
-  std::vector<sctp::Datagram> datagrams;  // as in a sctp::PacketList
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.datagrams); }
-};
-
 // Types 9 and 10 are no longer used.
-using Message =
-    std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk, Relays, Emits>;
-inline constexpr uint8_t kLastType = Emits::kType;
+using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk, Relays>;
+inline constexpr uint8_t kLastType = Relays::kType;
 
 }  // namespace link
 
@@ -167,14 +159,13 @@ class Link {
   void SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& batch);
   // For packets, which may be lost: returns false, rather than queue one where it would hold up the log.
   bool Offer(ConnectionId id, const link::Message& message);
-  // The same for messages that are encoded already, and for link::Emits, which the connection's thread encodes.
-  bool OfferAll(ConnectionId id, const SharedBytes& messages);
-  bool OfferEmits(ConnectionId id, Epoch epoch, sctp::SharedPackets packets);
+  // The same for messages that are encoded already. The link is known to carry `room` bytes in a moment.
+  bool OfferAll(ConnectionId id, const SharedBytes& messages, size_t room);
   void Close(ConnectionId id);
   void CloseAllBut(const std::optional<Session>& kept);
 
  private:
-  bool HasRoom(ConnectionId id) const;
+  bool HasRoom(ConnectionId id, size_t room = 0) const;
 
   Environment& environment_;
   std::map<ConnectionId, std::shared_ptr<RecordStream>> streams_;

@@ -181,7 +181,7 @@ void Standby::Relay(const sctp::Datagram& datagram, bool answered) {
 
 void Standby::SendRelays() {
   if (relays_.empty()) return;
-  const bool relayed = linked() && context_.link.OfferAll(session_->connection, relays_);
+  const bool relayed = linked() && context_.link.OfferAll(session_->connection, relays_, last_batches_.bytes());
   (relayed ? context_.counters.packets_relayed : context_.counters.packets_shed) += std::exchange(relay_count_, 0);
   relays_.Pop(relays_.size());
 }
@@ -193,25 +193,6 @@ void Standby::Forward(const link::Emit& emit) {
   datagram.hop_limit = HopLimitOfForwarded(emit.epoch);
   context_.environment.SendPacket(datagram);
   if (context_.steering.shadows()) overhearing_.OnForwarded(context_.watch.now(), datagram);
-}
-
-void Standby::Forward(const link::Emits& emits) {
-  if (emits.epoch != term_.epoch || handed_over_ || emits.datagrams.empty()) return;
-  const auto list = std::make_shared<sctp::PacketList>();
-  list->local = emits.datagrams.front().route.local;
-  list->transport = emits.datagrams.front().route.transport;
-  list->datagrams.reserve(emits.datagrams.size());
-  list->peer_queues.reserve(emits.datagrams.size());
-  const bool shadowing = context_.steering.shadows();
-  for (sctp::Datagram datagram : emits.datagrams) {
-    uint8_t* const copy = Extend(forwarded_, datagram.packet.size());
-    datagram.packet = {copy, std::copy(datagram.packet.begin(), datagram.packet.end(), copy)};
-    datagram.hop_limit = HopLimitOfForwarded(emits.epoch);
-    list->Add(datagram);
-    if (shadowing) overhearing_.OnForwarded(context_.watch.now(), datagram);
-  }
-  list->bytes = forwarded_.Take();
-  context_.environment.SendPackets(list);
 }
 
 void Standby::TrimTail() {
@@ -323,7 +304,6 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
                  [&](const link::Facts& batch) { sound = Apply(batch); },
                  [&](const link::OnDisk& report) { disk_.OnReport(report); },
                  [&](const link::Emit& emit) { Forward(emit); },
-                 [&](const link::Emits& emits) { Forward(emits); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
                    if (sound) context_.membership.OnHandedOver(hand_over.reading);
@@ -354,7 +334,8 @@ bool Standby::Apply(const link::Facts& batch) {
   empty_ = false;
   // A successor that has heard the peers' packets has replayed them, which draws the SACKs.
   const Duration output_lag = UsualLag() + (context_.steering.shadows() ? 0s : kLongestSackDelay);
-  last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), output_lag);
+  last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), batch.facts.size(),
+                    output_lag);
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
   const EarlierCopies earlier = replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_;

@@ -75,7 +75,6 @@ class Standby final : public Work {
   void Relay(const sctp::Datagram& datagram, bool answered);
   void SendRelays();
   void Forward(const link::Emit& emit);
-  void Forward(const link::Emits& emits);
   void TrimTail();
   // Returns whether there are more to relay at once.
   bool RelayMissed();
@@ -142,7 +141,6 @@ class Standby final : public Work {
   Bytes answer_;
   SharedBytes relays_;  // of this turn
   size_t relay_count_ = 0;
-  SharedBytes forwarded_;  // only its room
 };
 
 }  // namespace hitless::node

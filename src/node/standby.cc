@@ -20,7 +20,7 @@ constexpr Duration kSiftEvery = 2ms;
 constexpr Duration kLongestTail = kPromisedStall;  // as long as a peer might wait
 // Of a primary that keeps up. If it is further behind, a takeover only takes longer.
 constexpr Duration kUsualLag = 5ms;
-constexpr Duration kLongestSackDelay = 60ms;  // of a busy primary, with its commit
+constexpr Duration kBusyLag = 30ms;  // more, of one whose commits and sending wait for its cores
 // We may read a packet this much later than the batch that has its facts.
 constexpr Duration kReadingSkew = 1ms;
 
@@ -332,8 +332,8 @@ bool Standby::Apply(const link::Facts& batch) {
   if (is_repeat && batch.epoch == term_.epoch) return true;
   if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
   empty_ = false;
-  // A successor that has heard the peers' packets has replayed them, which draws the SACKs.
-  const Duration output_lag = UsualLag() + (context_.steering.shadows() ? 0s : kLongestSackDelay);
+  // With shadowing, whatever is resent in vain delays the backlog, which is all of the stall.
+  const Duration output_lag = UsualLag() + (context_.steering.shadows() ? 0s : kBusyLag);
   last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), batch.facts.size(),
                     output_lag);
   replica_.lineage = term_.lineage;

@@ -221,6 +221,17 @@ TEST_F(Takeover, NewSendDoesNotWaitForTheProbesAnswerIfAddressesMove) {
   EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
 }
 
+TEST_F(Takeover, LateSackDoesNotRestartThePeersTimerIfAddressesMove) {
+  Connect();
+  peer.Post(peer.Data(1, "never SACKed"));
+  TakeOver({.addresses_move = true});
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 1"});
+  gateway.Advance(900ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{});
+  gateway.Advance(300ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 1"});
+}
+
 TEST_F(Takeover, SendThatNeverLeftGoesBeforeAllAssociationsWithLaterTraffic) {
   peer.port = 1;
   Connect();

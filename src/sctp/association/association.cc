@@ -7,6 +7,13 @@ namespace {
 // primary still had on its way, since a peer believes the window in a late SACK.
 Duration RepeatAfter(uint8_t repeats_left) { return repeats_left > 1 ? 80ms : 1s; }
 
+// With adoption, a peer's own timeout mends what it has lost in the silence. A SACK would start that timer again, and a
+// late one would lengthen it too, as a sample of the round trip.
+bool IsLateForSack(const Context& context) {
+  const Startup& startup = context.startup;
+  return startup.addresses_move && !startup.missed_no_packets && context.now > context.started + kBacklogLasts;
+}
+
 }  // namespace
 
 Association::Association(Context& context, const Tcb& tcb)
@@ -37,7 +44,7 @@ void Association::RepeatResumption() {
   const bool is_first_repeat = repeat_at_ != kLongAgo && repeats_left_ > 1;
   const bool is_needless = is_first_repeat && (context_.common.lateness.is_behind() ||
                                                receiver_.last_data_at() > repeat_at_ - RepeatAfter(repeats_left_));
-  if (takes_data() && !is_needless) receiver_.RequestSack();
+  if (takes_data() && !is_needless && !(repeats_left_ > 1 && IsLateForSack(context_))) receiver_.RequestSack();
   sender_.RepeatProbe();
   steerer_.Repeat();
   repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);

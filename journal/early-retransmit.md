@@ -22,3 +22,9 @@ In `ports` the worst had waited 2,577 ms. By the slope of that tail, about one r
 **A wrong guess:** that a SACK without progress shows a refusal, and should call the probe off. With shadowing a SACK often comes twice, and one run still waited 2,428 ms. Without that rule the same seed waited 1,141.
 
 **Another:** that the smoothed round trip would do. A fault holds the gate for 0.2 s, and that one sample kept the estimate too high to be of use. A run waited 2,408 ms that way. The wait is now three times the latest sample.
+
+## Any full window
+
+The limit of three chunks has gone, and the congestion window now arms the probe too. `hitless-sim --class surges --seed 40` stalled for 3,035 ms behind a window of 8 KiB.
+Twice the log moved between the networks, and took with it the relayed SACKs of a whole flight, of four and five chunks. Each cost 300 ms. More chunks in flight are no help if no SACK comes.
+The worst stall of 130 seeds is now 1,006 ms. The change also alters that seed's later history, so the proof is `FullWindowWhoseSacksAreAllLostDoesNotWaitForTheTimeout`. `--stall thin-link` still fails in 4 seeds of 16.

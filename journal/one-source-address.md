@@ -19,7 +19,7 @@ At first that was all, and on a link of 8 Mbit/s the DATA took the log's room an
 A primary that loses its way to one peer turns to the mate's after the second timeout, and not the first. In the simulator's `ports` the worst stall rose from 623 to 952 ms, and in `verdicts` from 1,017 to 1,539 ms.
 
 At the rated load on eight busy cores, a switchover stalled for 211 and 606 ms in two runs, against 297 ms in one of 2.0.1. A power cut of the standby 10 s later stalled for 769 and 772 ms, against 902 ms.
-Its outbound messages waited 183 and 522 ms at worst in the whole run, against 206 ms: DATA that dies with the standby now waits for our timeout. To resend it when the mate leaves, as `InvitationSweep` does with SACKs, would mend that. Ten pairs' load has not been timed.
+Its outbound messages waited 183 and 522 ms at worst in the whole run, against 206 ms: DATA that dies with the standby now waits for our timeout. To resend it when the mate leaves, as `InvitationSweep` does with SACKs, would mend that. At ten pairs' load the link cannot bear it, so [a heavy load leaves from the primary](takeover-at-the-peak.md#the-tail-chunk-by-chunk).
 
 ## The floating address
 

@@ -36,7 +36,7 @@ Each task also copies its part for the standby's WAL, while those bytes are in i
 Examining a packet only reads the store, so any task takes any batch, and the batches stay in order. The tail keeps the batches by reference.
 It used to be compared with the log after 5 ms. At the highest rates a relay takes longer than that to come back as facts, so most packets would have been copied and compared twice. It now waits 20 ms.
 
-`link::Relays` and `link::Emits` carry a list each. The connection's thread encodes the second from the shard's own `PacketList`. A mate of an earlier release gets single messages.
+`link::Relays` carries a list. So did `link::Emits`, until [that way was given up](takeover-at-the-peak.md#the-tail-chunk-by-chunk). A mate of an earlier release gets single messages.
 
 ## A wrong guess
 

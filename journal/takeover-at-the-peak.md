@@ -45,16 +45,18 @@ A message of 249 bytes puts about 400 in the WAL at 300,000 a second, before the
 
 Variable-length integers in those four facts would save 27 bytes, or 7% (computed). That needs a second encoding of each for as long as an earlier release can pair, so we left it.
 
-## What stands in the way
+## The tail, chunk by chunk
 
-**At 600,000 a second the cut is borne, and the rejoin is not.** In two runs the cut's worst waits were about 400 ms, and the rejoin's 1,570 and 650.
+`tools/stragglers.py` prints the worst wait of each 100 ms, and all chunks of the associations that waited longest. It showed four causes, and none was a loss that we had guessed.
 
-- **The return of the address.** For 120 ms after it the peers resent a third of their chunks, 15,000 in all, which the run at 500,000 did not show. In the second run the mate's `packets_shed` was 6,627, all from those first moments.
-  `Link::HasRoom` lets 2 MiB of relays wait, which is 20 ms of this load, and the link's window in that direction has never been used (inferred). The busiest associations then stay behind for a second.
-  **This is the next thing to mend:** state that limit as a time, or keep what does not fit in `missed_`, or start the window wider. A larger fixed limit would hold up the acknowledgements on a thin link.
-- **A second later all packets go through the mate, both ways,** and in the first run the primary was overloaded again for 0.7 s.
-- **Sending.** A successor needs half as many packets again as in the steady state for 200 ms. At a load that fills the cores it cannot catch up.
-- **The successor begins with the pace of an idle node,** and reaches that of a heavy load after 40 to 65 ms. It could inherit the rate of the log.
-- **Any other loss of outbound DATA** on a quiet association costs our timeout, which is 300 ms at least, and was 700 ms on a node that was behind.
-- **The manifest's sync is still on the commit path,** once in 4 MiB. To write it beside the file's first sync would let a power cut invent a loss, and to write it later leaves a loss untold: see [wal-manifest](wal-manifest.md).
-  One way out is to name the next file of the stock in each file's last parity, so that a full file is the evidence for its successor.
+| what showed | cause | change |
+| --- | --- | --- |
+| A quiet association's send left at 583 ms. Its capture had an old chunk at 379, the peer's SACK at 380, and nothing between. | The successor's probe. Peers delay their SACKs for 200 ms, so two in three associations have a chunk outstanding at the cut. Each waited for a round trip, and that takes 100 to 200 ms through a node with a backlog. | With adoption the successor sends a whole window, and inherits its size, as it did with shadowing. |
+| A send that was accepted before the cut first left at 345 ms. | The sweep went by the latest fact, and needless probes were ahead of it. | Unsent messages go first, then what the log's last 35 ms touched. The rest yields to a backlog. |
+| A chunk that a `tuned` peer had lost at 21 ms came again at 440. Our unasked SACK had reached it at 138. | That SACK started the peer's timer again. It was also a round trip of 170 ms, which made the timeout 300. Left alone, the peer would have resent at about 150. | With adoption no unasked SACK leaves later than 30 ms into the takeover, but for the last repeat after a second. |
+| A second after each rejoin every association waited 400 to 850 ms, and the primary said that the link was the limit. | DATA [keeps its source address](one-source-address.md), so all of it crossed the link, in the log's one stream. | Under a heavy load it leaves from the primary, with the mate's address. `link::Emits` has gone; 29c8aafb is the last commit with it. |
+
+To send through the standby looked like a gain, since it takes a third of the primary's work to a machine that is 70% idle. But one thread encrypts the link, and one decodes it. The commits then wait behind the packets, and the policy takes that for a full link.
+
+The standby's relays may now fill as much of the link's queue as the log brought in its last 35 ms, if that is over 2 MiB. The log's rate is the only evidence of the link's speed that a standby has when its address returns.
+

@@ -3,9 +3,11 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include <map>
 #include <set>
 
 #include "cli/capture_choice.h"
+#include "cli/mate_capture.h"
 #include "cli/selection.h"
 #include "host/system/clock.h"
 #include "host/system/process.h"
@@ -18,6 +20,7 @@ namespace {
 constexpr int kBufferSize = 32 * kMiB;
 constexpr int kBatchDelayMs = 50;
 constexpr Duration kLastBatchWithin = 3 * kBatchDelayMs * 1ms;
+constexpr Duration kMateIsHeardWithin = 500ms;
 
 using Handle = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
 
@@ -46,12 +49,6 @@ std::vector<Bytes> AsSent(ByteView frame, size_t link_header) {
   return frames;
 }
 
-void Dump(pcap_dumper_t* file, timeval time, ByteView frame) {
-  const auto size = static_cast<uint32_t>(frame.size());
-  const pcap_pkthdr header = {time, size, size};
-  pcap_dump(reinterpret_cast<uint8_t*>(file), &header, frame.data());
-}
-
 std::string FilterFor(const host::Config& config) {
   std::vector<std::string> hosts;
   for (const host::Machine& machine : config.machines) {
@@ -78,37 +75,68 @@ absl::StatusOr<Handle> Open(const host::Config& config) {
       fmt::format("cannot capture on {}, which needs CAP_NET_RAW: {}", device, pcap_geterr(handle.get())));
 }
 
-absl::StatusOr<Tally> Record(pcap_t* handle, pcap_dumper_t* file, CaptureChoice& choice,
+// Writes the chosen frames in the order of their times. Each waits `delay` for earlier ones of the other machine.
+struct Merger {
+  void Take(timeval time, ByteView frame) {
+    if (frame.size() < link_header) return;
+    for (Bytes& sent : AsSent(frame, link_header)) {
+      const CaptureChoice::Fate fate = choice.Judge(ByteView(sent).subspan(link_header));
+      tally.undecided += fate == CaptureChoice::Fate::kUndecided;
+      if (tally.kept == limit || fate != CaptureChoice::Fate::kKept) continue;
+      waiting.emplace(time.tv_sec * 1s + time.tv_usec * 1us, std::move(sent));
+      ++tally.kept;
+    }
+  }
+  void WriteBefore(Duration unix_time) {
+    for (; !waiting.empty() && waiting.begin()->first <= unix_time; waiting.erase(waiting.begin())) {
+      const auto& [time, frame] = *waiting.begin();
+      const auto size = static_cast<uint32_t>(frame.size());
+      const pcap_pkthdr header = {{time / 1s, time % 1s / 1us}, size, size};
+      pcap_dump(reinterpret_cast<uint8_t*>(file), &header, frame.data());
+    }
+  }
+
+  pcap_dumper_t* file;
+  CaptureChoice& choice;
+  size_t link_header;
+  size_t limit;
+  Duration delay;
+  Tally tally;
+  std::multimap<Duration, Bytes> waiting;
+};
+
+absl::StatusOr<Tally> Record(pcap_t* handle, MateCapture& mate, pcap_dumper_t* file, CaptureChoice& choice,
                              const CaptureOptions& options) {
   const host::FileDescriptor stop_signals = host::CatchSignals({SIGTERM, SIGINT});
   const int link = pcap_datalink(handle);
-  const size_t link_header = link == DLT_EN10MB ? 14 : link == DLT_LINUX_SLL ? 16 : 0;
+  Merger merger{file, choice,
+                link == DLT_EN10MB      ? 14U
+                : link == DLT_LINUX_SLL ? 16U
+                                        : 0U,
+                options.packets > 0 ? options.packets : SIZE_MAX, options.mate.empty() ? 0s : kMateIsHeardWithin};
   Instant end = options.seconds > 0 ? host::Now() + FromSeconds(options.seconds) : kNever;
-  const size_t limit = options.packets > 0 ? options.packets : SIZE_MAX;
   fmt::print(stderr, "Capturing. Ctrl-C ends it.\n");
-  Tally tally;
   // The kernel hands packets over in batches, so the last ones come after the end.
-  for (int result = 0; tally.kept < limit && host::Now() - kLastBatchWithin < end;) {
+  for (int result = 0; merger.tally.kept < merger.limit && host::Now() - kLastBatchWithin - merger.delay < end;) {
     const int signals = host::Now() < end ? stop_signals.get() : -1;
-    std::array<pollfd, 2> watched = {{{signals, POLLIN}, {pcap_get_selectable_fd(handle), POLLIN}}};
+    std::array<pollfd, 4> watched = {{{signals, POLLIN},
+                                      {mate.descriptor(), POLLIN},
+                                      {fileno(pcap_dump_file(file)), 0},  // whose reader may go
+                                      {pcap_get_selectable_fd(handle), POLLIN}}};
     poll(watched.data(), watched.size(), result == 1 ? 0 : kBatchDelayMs);
     if (watched[0].revents) end = host::Now();
+    if (watched[1].revents) mate.Read(std::bind_front(&Merger::Take, &merger));
     pcap_pkthdr* header = nullptr;
     const uint8_t* frame = nullptr;
     result = pcap_next_ex(handle, &header, &frame);
     if (result < 0) return absl::UnavailableError(pcap_geterr(handle));
+    if (result == 1) merger.Take(header->ts, {frame, header->caplen});
+    merger.WriteBefore(std::chrono::system_clock::now().time_since_epoch() - merger.delay);
     if (result == 0) pcap_dump_flush(file);  // for a reader at the other end of a pipe
-    if (ferror(pcap_dump_file(file))) break;
-    if (result == 0 || header->caplen < link_header) continue;
-    for (const ByteView sent : AsSent({frame, header->caplen}, link_header)) {
-      const CaptureChoice::Fate fate = choice.Judge(sent.subspan(link_header));
-      tally.undecided += fate == CaptureChoice::Fate::kUndecided;
-      if (tally.kept == limit || fate != CaptureChoice::Fate::kKept) continue;
-      Dump(file, header->ts, sent);
-      ++tally.kept;
-    }
+    if (watched[2].revents || ferror(pcap_dump_file(file))) break;
   }
-  if (pcap_dump_flush(file) == 0 && !ferror(pcap_dump_file(file))) return tally;
+  merger.WriteBefore(Duration::max());
+  if (pcap_dump_flush(file) == 0 && !ferror(pcap_dump_file(file))) return merger.tally;
   return absl::DataLossError("cannot write all of " + options.file);
 }
 
@@ -122,6 +150,9 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
   if (!choice.ok()) return choice.status();
   const absl::StatusOr<Handle> handle = Open(config);
   if (!handle.ok()) return handle.status();
+  const auto mate = options.mate.empty() ? std::make_unique<MateCapture>()
+                                         : MateCapture::Start(options.mate, selection, pcap_datalink(handle->get()));
+  if (!mate.ok()) return mate.status();
   // It holds subscribers' messages. A file that is there already may have been open to all.
   umask(077);
   if (std::error_code none; options.file != "-" && std::filesystem::is_regular_file(options.file, none)) {
@@ -131,7 +162,7 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
       pcap_dump_open(handle->get(), options.file.c_str()), pcap_dump_close);
   if (!file) return absl::UnavailableError(pcap_geterr(handle->get()));
 
-  const absl::StatusOr<Tally> tally = Record(handle->get(), file.get(), *choice, options);
+  const absl::StatusOr<Tally> tally = Record(handle->get(), **mate, file.get(), *choice, options);
   if (!tally.ok()) return tally.status();
   pcap_stat statistics{};
   pcap_stats(handle->get(), &statistics);
@@ -145,8 +176,10 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
                "--port alone takes those in.\n",
                tally->undecided);
   }
-  if (!config.node.pair.single)
-    fmt::print(stderr, "What passes {} is not in the file, so capture there too.\n", config.mate().name);
+  if (!config.node.pair.single && (*mate)->descriptor() < 0 && options.file != "-") {
+    fmt::print(stderr, "What passes {} is not {}.\n", config.mate().name,
+               options.mate.empty() ? "in the file; --mate adds it" : "all in the file, since its capture has ended");
+  }
   return Exit::kDone;
 }
 

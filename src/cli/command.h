@@ -69,6 +69,7 @@ struct CaptureOptions {
   std::string file;
   size_t packets = 0;  // these two: zero for no limit
   double seconds = 0;
+  std::string mate;  // runs `hitless` on the other machine
 };
 Outcome Capture(const host::Config& config, const Selection& selection, const CaptureOptions& options, Format format);
 

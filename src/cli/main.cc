@@ -283,6 +283,7 @@ class CommandLine {
         WithSelection(Add("capture", "Write a pcap of chosen associations' packets at this machine, or of all.",
                           [this](Config config) { return Capture(config, selection_, capture_, format()); }));
     Option(capture, "-w,--write", "FILE", capture_.file, "Where; - is standard output")->required();
+    Option(capture, "--mate", "COMMAND", capture_.mate, "Add the other machine's, such as by 'ssh b hitless'");
     Option(capture, "--packets", "N", capture_.packets, "Stop after this many");
     Option(capture, "--seconds", "S", capture_.seconds, "Stop after this long")->check(CLI::Range(0.0, 1e6));
   }

@@ -19,7 +19,7 @@ std::vector<std::string> PeerRow(const Json& peer) {
     const Json ms = peer.value(name, Json());
     return ms.is_null() ? "-" : TimeText(FromSeconds(ms.get<double>() / 1000));
   };
-  const Json window = peer.value("window_bytes", Json());
+  const Json window = peer.value("window_bytes", Json()), awaited = peer.value("inbound_waits_for", Json());
   return {Text(peer.at("name")),
           Text(peer.at("state")) + (peer.at("throttled") ? ", throttled" : ""),
           time("up_ms"),
@@ -29,6 +29,7 @@ std::vector<std::string> PeerRow(const Json& peer) {
           count("messages_sent"),
           count("retransmitted_chunks"),
           SizeText(peer.at("inbound_bytes")),
+          awaited.is_null() ? "-" : time("inbound_age_ms") + " for " + Text(awaited),
           SizeText(peer.at("outbound_bytes")),
           time("queue_age_ms"),
           time("rtt_ms"),
@@ -37,7 +38,7 @@ std::vector<std::string> PeerRow(const Json& peer) {
 
 void PrintPeers(const Json& list) {
   Table table = {{"PEER", "STATE", "UP FOR", "ASSOCIATIONS", "FAILED", "RECEIVED", "SENT", "RESENT", "INBOUND",
-                  "OUTBOUND", "QUEUED FOR", "ROUND TRIP", "WINDOW"}};
+                  "WAITING", "OUTBOUND", "QUEUED FOR", "ROUND TRIP", "WINDOW"}};
   for (const Json& peer : list.at("peers")) table.push_back(PeerRow(peer));
   PrintTable(table);
   if (list.at("unlisted") != 0) fmt::print("\nAnd {} more without a name.\n", Text(list.at("unlisted")));

@@ -7,13 +7,16 @@
 
 namespace hitless::node {
 
-// How long each association's oldest send has waited for its peer.
+// How long each association's oldest message has waited: a send for its peer, or the peer's for the application or
+// for a lost chunk before it.
 //
-// A send carries no time, so that traffic pays nothing for this. Instead the end of each queue is noted twice a second.
-// A queue is at least as old as the earliest note that the peer has not acknowledged. A standby takes notes too, so
+// A message carries no time, so that traffic pays nothing for this. Instead the end of each queue is noted twice a
+// second. A queue is at least as old as the earliest note that its head has not reached. A standby takes notes too, so
 // the ages outlast a takeover.
 class QueueAges {
  public:
+  enum class Way : uint8_t { kOutbound, kInbound };
+
   void Step(Instant now, const sctp::TcbTable& associations) {
     if (next_place_ >= associations.size()) {
       if (now < began_at_ + kBetweenPasses) return;
@@ -24,14 +27,19 @@ class QueueAges {
       absl::erase_if(queues_, [&](const auto& queue) { return queue.second.seen_in_pass + kPassesKept < pass_; });
     }
     const size_t end = std::min(associations.size(), next_place_ + kPerStep);
-    for (size_t place = next_place_; place < end; ++place) PrefetchLine(&associations.At(place).outbound.position());
-    for (; next_place_ < end; ++next_place_) Note(now, associations.At(next_place_));
+    for (size_t place = next_place_; place < end; ++place) {
+      const sctp::Tcb& tcb = associations.At(place);
+      PrefetchMembers(&tcb.inbound, &tcb + 1);
+    }
+    for (; next_place_ < end; ++next_place_) {
+      for (const Way way : {Way::kOutbound, Way::kInbound}) Note(now, associations.At(next_place_), way);
+    }
   }
 
-  Duration Of(Instant now, const sctp::Tcb& tcb) const {
-    const auto queue = queues_.find(tcb.id);
+  Duration Of(Instant now, const sctp::Tcb& tcb, Way way) const {
+    const auto queue = queues_.find({tcb.id, way});
     if (queue == queues_.end()) return 0s;
-    const auto oldest = OldestUnacknowledged(queue->second, tcb);
+    const auto oldest = OldestAfter(queue->second, Span(tcb, way).first);
     return oldest == queue->second.ends.end() ? 0s : now - oldest->at;
   }
 
@@ -42,7 +50,7 @@ class QueueAges {
   static constexpr int kAgePerGap = 16;  // The notes of an old queue lie further apart, so that there are few.
 
   struct End {
-    sctp::Tsn next;
+    uint64_t next = 0;
     Instant at;
   };
   struct Queue {
@@ -50,21 +58,27 @@ class QueueAges {
     uint64_t seen_in_pass = 0;
   };
 
-  static const End* OldestUnacknowledged(const Queue& queue, const sctp::Tcb& tcb) {
-    return std::ranges::upper_bound(queue.ends, tcb.outbound.position().acknowledged.next(), {}, &End::next);
+  // The head and the end. An unread message is taken to have had one TSN, so large ones seem younger than they are.
+  static std::pair<uint64_t, uint64_t> Span(const sctp::Tcb& tcb, Way way) {
+    const sctp::OutboundPosition& sent = tcb.outbound.position();
+    if (way == Way::kOutbound) return {sent.acknowledged.next().value, sent.next.value};
+    return {tcb.inbound.received.cumulative().value - tcb.unread.messages, tcb.inbound.received.highest().value};
+  }
+  static const End* OldestAfter(const Queue& queue, uint64_t head) {
+    return std::ranges::upper_bound(queue.ends, head, {}, &End::next);
   }
 
-  void Note(Instant now, const sctp::Tcb& tcb) {
-    if (tcb.outbound.all_acknowledged()) return;
-    Queue& queue = queues_[tcb.id];
+  void Note(Instant now, const sctp::Tcb& tcb, Way way) {
+    const auto [head, end] = Span(tcb, way);
+    if (head == end) return;
+    Queue& queue = queues_[{tcb.id, way}];
     auto& ends = queue.ends;
     queue.seen_in_pass = pass_;
-    ends.erase(ends.begin(), OldestUnacknowledged(queue, tcb));
-    if (ends.empty() || kAgePerGap * (now - ends.back().at) >= now - ends.front().at)
-      ends.push_back({tcb.outbound.position().next, now});
+    ends.erase(ends.begin(), OldestAfter(queue, head));
+    if (ends.empty() || kAgePerGap * (now - ends.back().at) >= now - ends.front().at) ends.push_back({end, now});
   }
 
-  absl::flat_hash_map<AssociationId, Queue> queues_;
+  absl::flat_hash_map<std::pair<AssociationId, Way>, Queue> queues_;
   size_t next_place_ = 0;
   uint64_t pass_ = 0;
   Instant began_at_ = kLongAgo;

@@ -114,6 +114,26 @@ def test_capture_has_both_directions_of_the_chosen_association_and_no_other(site
     site.a.ask("capture", "--port", 1, "--write", capture, expect=1)
 
 
+def test_capture_merges_the_other_machines_packets(site):
+    capture, enter_b = site.folder / "both.pcap", " ".join(site.b.host.enter)
+    words = ("capture", site.a.config, "--peer", PEER, "--write", capture, "--mate")
+    assert "gives no packets" in site.a.host.ask(*words, "false", expect=None)["error"]
+    command = site.a.host.start(
+        "hitless", *words, f"{enter_b} env HITLESS_CONFIG={site.b.config} hitless", stderr=subprocess.PIPE
+    )
+    assert [command.stderr.readline()[:9] for _ in "ab"] == ["Capturing"] * 2
+    site.start_peer_with("0 10000 2905 192.0.2.1 dial\n1 10001 2905 192.0.2.2 dial\n")
+    site.await_associations(2)
+    command.terminate()
+    assert command.wait() == 0
+    inits, rest = set(), capture.read_bytes()[24:]
+    while rest:
+        (size,) = struct.unpack_from("=I", rest, 8)
+        inits |= {rest[16 + 14 + 19]} if rest[16 + 14 + 20 + 8 + 12] == 1 else set()
+        rest = rest[16 + size :]
+    assert inits == {1, 2}  # The last bytes of their destinations.
+
+
 def test_a_long_listing_does_not_abort_when_its_reader_has_gone(site):
     site.start_peer([2905] * 40)
     site.await_associations(40, probed=False)

@@ -1,6 +1,7 @@
 """One peer of two stops answering, and the operator finds which."""
 
 import re
+import signal
 
 from far_peer import FarPeer, add_router
 from rig import eventually
@@ -34,3 +35,26 @@ def test_slow_peer_is_told_from_a_prompt_one_also_by_the_next_primary(make_site)
     for each in prompt, slow:
         each.expect_every_echo()
     eventually(lambda: peer("10.8.0.11")["queue_age_ms"] == 0)
+
+
+def test_peer_waits_for_a_stopped_application_and_gets_other_timers_by_a_reload(make_site):
+    site = make_site(steering="adoption", settings='[peer.far]\naddresses = ["10.8.0.10"]\n')
+    router = add_router(site)
+    site.start()
+    application = site.office.processes[-1]
+    far = FarPeer(site, router, "usrsctp", "--udp-port", 9899)
+    far.await_echoes(1)
+    application.send_signal(signal.SIGSTOP)
+    peer = eventually(lambda: (found := site.b.ask("peers")["peers"][0])["inbound_age_ms"] > 500 and found)
+    assert peer["inbound_waits_for"] == "echo"
+    assert " for echo " in site.a.text("peers")
+    metrics = "".join(each.get("/metrics")[1] for each in (site.a, site.b))
+    assert float(re.search(r'^hitless_peer_inbound_age_seconds{.*waits_for="echo"} (.*)', metrics, re.M)[1]) > 0.5
+
+    for gateway in site.b, site.a:
+        gateway.append('timers = "slow"\n[group.slow]\nrto_min_ms = 2345\nrto_initial_ms = 2345')
+        assert "peer" in gateway.ask("reload")["changed"]
+    application.send_signal(signal.SIGCONT)
+    far.expect_every_echo()
+    eventually(lambda: 2345 in [path["rto_ms"] for path in site.a.ask("associations")[0]["paths"]])
+    eventually(lambda: site.b.ask("peers")["peers"][0]["inbound_waits_for"] is None)

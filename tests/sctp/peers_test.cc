@@ -69,6 +69,27 @@ TEST_P(Peers, LimitOfANamedPeerCoversAllItsAddressesAndSparesARestart) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerRestarted));
 }
 
+TEST_P(Peers, TimersOfAPeerHoldForItsOpenAndItsNewAssociationsAlone) {
+  gateway.format_level = FormatLevel::k3_0;
+  TryToConnect(peer);
+  TryToConnect(other);
+  gateway.config.peers = {{.name = "east",
+                           .addresses = {*IpNetwork::Parse("198.51.100.1")},
+                           .timers = PeerGroup{.rto_max = 700ms, .receive_window = 5000}}};
+  gateway.engine().Reconfigure(gateway.now());
+  gateway.Flush();
+  MaybeHandOver();
+  ++peer.port;
+  TryToConnect(peer);
+  std::vector<bool> is_retimed;
+  const TcbTable& table = gateway.store().table();
+  for (const Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
+    is_retimed.push_back(tcb->group.rto_max == 700ms);
+    EXPECT_NE(tcb->group.receive_window, 5000u);
+  }
+  EXPECT_EQ(is_retimed, (std::vector{true, false, true}));
+}
+
 TEST_P(Peers, CookiesCollectedBeforehandDoNotPassTheLimit) {
   NamePeer({.max_associations = 1});
   other.route.remote = kPeer;

@@ -110,13 +110,13 @@ void ReadLocalAddresses(Section& section, const node::Config& node, std::vector<
   }
 }
 
-void ReadGroupName(Section& section, const Groups& groups, sctp::PeerGroup& group) {
+void ReadGroupName(Section& section, const Groups& groups, sctp::PeerGroup& group, std::string_view key = "group") {
   std::string name = "default";
-  section.Read("group", name);
+  section.Read(key, name);
   if (const auto found = groups.find(name); found != groups.end()) {
     group = found->second;
   } else {
-    section.Reject("group", fmt::format("is unknown; add a [group.{}]", name));
+    section.Reject(key, fmt::format("is unknown; add a [group.{}]", name));
   }
 }
 
@@ -230,8 +230,10 @@ void ReadPeers(Section& file, Config& config) {
     ReadGroup(section, group);
   });
   file.Table("limits", [&](Section& section) { ReadLimits(section, config.node.sctp); });
-  file.EachNamed("peer",
-                 [&](std::string_view name, Section& section) { ReadNamedPeer(section, name, config.node.sctp); });
+  file.EachNamed("peer", [&](std::string_view name, Section& section) {
+    ReadNamedPeer(section, name, config.node.sctp);
+    if (section.Has("timers")) ReadGroupName(section, groups, config.node.sctp.peers.back().timers.emplace(), "timers");
+  });
   const PoolListeners of_pools = ReadListeners(file, groups, config);
   ReadDials(file, groups, config);
   ReadPermits(file, groups, config);

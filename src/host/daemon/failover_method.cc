@@ -12,6 +12,10 @@ void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
       association.paths.size() > 1 && std::count_if(association.paths.begin(), association.paths.end(), works) <= 1;
   peer.outbound_bytes += association.queued_bytes;
   peer.queue_age = std::max(peer.queue_age, association.queue_age);
+  if (association.inbound_age > peer.inbound_age) {
+    peer.inbound_age = association.inbound_age;
+    peer.inbound_awaits = association.unread_bytes > 0 ? association.application : "(retransmission)";
+  }
   for (const sctp::PathStatus& path : association.paths) {
     if (!path.in_use || path.round_trip == 0s) continue;  // A new primary knows neither at first.
     peer.round_trip = std::max(peer.round_trip, path.round_trip);

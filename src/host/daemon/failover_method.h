@@ -23,6 +23,8 @@ struct Census {
     Duration round_trip{};  // these three of its worst association
     Duration queue_age{};
     std::optional<uint32_t> window;
+    Duration inbound_age{};
+    std::string inbound_awaits;                   // an application, or else the peer's own retransmission
     Duration oldest_opened_at = Duration::max();  // in Unix time
 
     Duration time_up() const;

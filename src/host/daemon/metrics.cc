@@ -221,6 +221,8 @@ void AddPeers(const PeerList& list, const Census& census, const node::Status& st
     gauge("throttled", "Whether it has lately caused more than its share of work",
           absl::c_linear_search(status.offenders, node::Offender{peer.name}));
     gauge("inbound_bytes", "Its messages that are held", peer.inbound_bytes);
+    scrape.Gauge("peer_inbound_age_seconds", "How long the oldest of those has waited, at least, and for whom",
+                 Seconds(links.inbound_age), {{"peer", peer.name}, {"waits_for", links.inbound_awaits}});
     gauge("outbound_bytes", "Messages for it that it has not confirmed", links.outbound_bytes);
     gauge("queue_age_seconds", "How long the oldest of those has waited, at least", Seconds(links.queue_age));
     gauge("round_trip_seconds", "The longest of its associations', or zero if none is known",

@@ -109,6 +109,8 @@ std::string PeerList::ToJson(const Census& census, const std::vector<node::Offen
              {"on_last_path", links.on_last_path},
              {"throttled", absl::c_linear_search(offenders, node::Offender{peer.name})},
              {"inbound_bytes", peer.inbound_bytes},
+             {"inbound_age_ms", links.inbound_age / 1ms},
+             {"inbound_waits_for", links.inbound_awaits.empty() ? Json() : Json(links.inbound_awaits)},
              {"outbound_bytes", links.outbound_bytes},
              {"queue_age_ms", links.queue_age / 1ms},
              {"rtt_ms", links.round_trip > 0s ? Json(Milliseconds(links.round_trip)) : Json()},

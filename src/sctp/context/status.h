@@ -49,7 +49,8 @@ struct AssociationStatus {
   Duration peer_failover{};                 // from the peer group
   uint32_t peer_window = 0;                 // these two are zero until this primary has woken the association
   size_t outstanding_chunks = 0;
-  Duration queue_age{};  // of the oldest send; see node::QueueAges
+  Duration queue_age{};    // of the oldest send; see node::QueueAges
+  Duration inbound_age{};  // of the oldest message that it holds of the peer's
   // We have named some. The peer may be beyond a NAT, and has not shown that it can use ours.
   bool may_not_use_private_addresses = false;
   bool is_peer_away = false;  // It has stopped answering both machines' probes.

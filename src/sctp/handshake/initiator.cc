@@ -70,6 +70,7 @@ AssociationId Initiator::Open(const Dial& dial, uint64_t connect_context) {
   const AssociationId id = image.control.id = context_.store.next_id();
   image.control.connect_context = connect_context;
   image.control.peer = Affiliation::Of(context_.config, dial.addresses.front());
+  image.control.group = GroupFor(context_.config, dial.addresses.front(), image.control.group);
   PeerAddresses& addresses = image.control.addresses;
   for (const IpAddress& ip : dial.addresses) {
     if (addresses.IndexOf(ip) || addresses.list.size() == kMaxPeerAddresses) continue;

@@ -91,6 +91,7 @@ void Accept(Image& image, const Context& context, const Offer& offer, uint16_t u
   Control& control = image.control;
   control.identity.peer_tag = offer.tag;
   if (control.addresses.list.empty()) control.peer = Affiliation::Of(context.config, offer.addresses.front());
+  control.group = GroupFor(context.config, control.peer.origin, control.group);
   control.peer_window = offer.window;
   control.peer_asconf.serial = {offer.initial_tsn.value - 1};
   control.authentication = AgreeOnAuthentication(offer, context.store.secret(), control.identity.local_tag);

@@ -136,12 +136,13 @@ struct AsconfAnswered {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.asconf, Appended(self.behind_another)); }
 };
 
-// The configuration has given the association's peer another name, or other limits.
+// The configuration has given the association's peer another name, or other limits or timers.
 struct Reaffiliated {
   static constexpr uint8_t kType = 26;
   AssociationId id;
   Affiliation peer;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.peer); }
+  std::optional<PeerGroup> timers;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.peer, Appended(self.timers)); }
 };
 
 // The peer has this chunk outstanding behind others that found no room. It repeats only the first of them, so a

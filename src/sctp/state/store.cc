@@ -175,6 +175,7 @@ bool Store::On(const PathMtuLowered& fact, StorePart*) {
 bool Store::On(const Reaffiliated& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.peer.origin != tcb->peer.origin) return false;
+  if (fact.timers) tcb->group = tcb->group.TimedAs(*fact.timers);
   const AccountTie former = std::exchange(tcb->account, accounts_.Join(tcb->peer = fact.peer));
   const auto transfer = [](size_t amount, size_t& from, size_t& to) {
     from -= amount;

@@ -16,4 +16,9 @@ const NamedPeer* FindNamedPeer(const Config& config, const IpAddress& address) {
   return nullptr;
 }
 
+PeerGroup GroupFor(const Config& config, const IpAddress& origin, const PeerGroup& group) {
+  const NamedPeer* const named = FindNamedPeer(config, origin);
+  return named && named->timers ? group.TimedAs(*named->timers) : group;
+}
+
 }  // namespace hitless::sctp

@@ -21,5 +21,7 @@ struct Affiliation {
 
 // The peer that has this address, if it has a name.
 const NamedPeer* FindNamedPeer(const Config& config, const IpAddress& address);
+// `group` with that peer's own timers, if it has any.
+PeerGroup GroupFor(const Config& config, const IpAddress& origin, const PeerGroup& group);
 
 }  // namespace hitless::sctp

@@ -37,6 +37,16 @@ struct PeerGroup {
   Duration peer_failover = 0s;
   uint8_t dscp = 0;  // RFC 2474
 
+  // With the timers that may change while an association is open.
+  PeerGroup TimedAs(const PeerGroup& other) const {
+    PeerGroup group = *this;
+    const auto timers = [](auto& each) {
+      return std::tie(each.rto_initial, each.rto_min, each.rto_max, each.heartbeat_interval,
+                      each.association_max_retransmissions, each.peer_failover);
+    };
+    timers(group) = timers(other);
+    return group;
+  }
   uint16_t inbound() const { return inbound_streams != 0 ? inbound_streams : streams; }
 
   friend bool operator==(const PeerGroup&, const PeerGroup&) = default;
@@ -86,6 +96,7 @@ struct NamedPeer {
   std::vector<IpNetwork> addresses;
   PeerLimits limits;
   std::optional<size_t> send_memory;  // The client library keeps to this one, so no association records it.
+  std::optional<PeerGroup> timers;    // They replace those that its associations have.
 };
 
 // What an application may listen on, and connect to, at run time. The first that fits gives the terms.

@@ -109,9 +109,11 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
   std::vector<std::string> events;
   std::function<void(const Fact&)> before_fact;
   bool rejects_next_fact = false;
+  FormatLevel format_level = kOldestFormat;
   std::function<void()> before_event = [] {};
 
  private:
+  FormatLevel format() const override { return format_level; }
   bool RecordIfItFits(const Fact& fact) override;
   void Record(const Fact& fact) override;
   void Send(const Datagram& datagram) override;

@@ -122,6 +122,7 @@ These are in alphabetical order.
 - [fair-order](fair-order.md): Quiet peers overtake a flood.
 - [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
+- [fewer-lines](fewer-lines.md): The search for code that can go, which found little; and `make check`.
 - [files-and-settings](files-and-settings.md): What `check` calls good must work.
 - [first-packets](first-packets.md): What a successor sends first, and why the rated p99 stays.
 - [fleet-from-one-place](fleet-from-one-place.md): Keys, sites, and sampled queue ages.

@@ -142,3 +142,8 @@ Nobody else has checked these yet.
 - `check.cc` is **weaker** in one: an unaccepted send may die with its process if its `Down` had said `sends_may_be_missing`. `test_planted_errors.py` has both sides.
 - `*WhileTheOldPrimaryIsAway` is no longer an expected failure. It waits 1.2 s where it waited 0.3 s, and goes on until the spool is read.
 - The drill and `spared_fleet.py` drop the address from the record's `held_by`. `TheLargestRecordFits` has the longer names.
+
+## One builder of sites
+
+The sites of `tests/client`, `tests/disks`, `tests/exec_pair` and `tests/stored` derive from `tests/sites.py`. No assertion, workload or limit of a test has changed.
+A command or a kill that had no limit now fails after 20 or 30 s. The arbiter's key in `tests/disks` is made once, and not at each start. Nobody else has checked this yet.

@@ -5,6 +5,8 @@
 namespace hitless::mailbox {
 namespace {
 
+constexpr size_t kLookedAhead = 12;  // A core has about so many misses under way.
+
 // By words, which the compiler does not find by itself.
 void SwapBytes(std::span<uint8_t> one, uint8_t* other) {
   size_t at = 0;
@@ -50,13 +52,6 @@ std::shared_ptr<const ByteBuffer> Checkpoints::Replace(std::span<const Associati
 }
 
 void Checkpoints::Settle() {
-  for (const std::shared_ptr<ByteBuffer>& encoded : unsettled_) {
-    AssociationCheckpoint each;
-    for (Decoder decoder(*encoded); !decoder.rest().empty();) {
-      decoder(each);
-      PrefetchForWriting(Find(each.association));
-    }
-  }
   for (const std::shared_ptr<ByteBuffer>& encoded : unsettled_) Exchange(*encoded);
   unsettled_.clear();
 }
@@ -64,7 +59,14 @@ void Checkpoints::Settle() {
 // Afterwards `encoded` has what they replaced. That is in the same places, as long as no size changes.
 void Checkpoints::Exchange(ByteBuffer& encoded) {
   std::optional<ByteBuffer> replaced;
-  for (Decoder decoder(encoded); !decoder.rest().empty();) {
+  Decoder ahead(encoded);
+  const auto expect_next = [&] {
+    AssociationCheckpoint next;
+    ahead(next);
+    if (ahead.ok()) PrefetchForWriting(Find(next.association));
+  };
+  for (size_t count = 0; count < kLookedAhead; ++count) expect_next();
+  for (Decoder decoder(encoded); !decoder.rest().empty(); expect_next()) {
     const ByteView exchanged = ByteView(encoded).first(encoded.size() - decoder.rest().size());
     AssociationCheckpoint each;
     decoder(each);

@@ -52,13 +52,14 @@ void Shard::OpenWindows(std::span<const WindowRefund> refunds) {
 
 // A send to no association falls to some one shard, which returns it.
 void Shard::ListOwn(const Sends& sends) {
-  size_t count = own_sends_.size();
-  own_sends_.resize(count + sends.ids.size());
-  for (size_t index = 0; index < sends.ids.size(); ++index) {
-    own_sends_[count] = {&sends, index};  // without a branch, which would be mispredicted for each of ours
-    count += context_.store.table().ShardOf(sends.ids[index], shards_) == index_;
+  constexpr size_t kAtOnce = 64;  // A branch for each would be mispredicted for each of ours.
+  const TcbTable& table = context_.store.table();
+  for (size_t first = 0; first < sends.ids.size(); first += kAtOnce) {
+    uint64_t ours = 0;
+    for (size_t index = std::min(first + kAtOnce, sends.ids.size()); index-- > first;)
+      ours = 2 * ours + (table.ShardOf(sends.ids[index], shards_) == index_);
+    for (; ours != 0; ours &= ours - 1) own_sends_.push_back({&sends, first + std::countr_zero(ours)});
   }
-  own_sends_.resize(count);
 }
 
 void Shard::TakeOwnSends() {

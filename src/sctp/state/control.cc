@@ -45,7 +45,7 @@ bool Control::HasLocalAddress(const IpAddress& ip) const {
 }
 
 uint16_t Control::UdpPortOf(const IpAddress& local, const IpAddress& remote) const {
-  const bool has_any = addresses.translated != TranslatedPorts{};
+  const bool has_any = std::ranges::any_of(addresses.translated.ports, [](uint16_t port) { return port != 0; });
   const std::optional<size_t> place = has_any ? PlaceOfTranslatedPort(*this, local, remote) : std::nullopt;
   const uint16_t translated = place ? addresses.translated.ports[*place] : 0;
   return translated != 0 ? translated : addresses.list[addresses.IndexOf(remote).value()].udp_port;

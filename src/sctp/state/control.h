@@ -74,7 +74,8 @@ struct PeerAddresses {
   uint8_t primary = 0;
   TranslatedPorts translated;  // Fields leaves it out: each fact appends it to its own.
 
-  std::optional<size_t> IndexOf(const IpAddress& ip) const {
+  // Out of line its result would pass through the stack, and wait for all earlier stores.
+  [[gnu::always_inline]] std::optional<size_t> IndexOf(const IpAddress& ip) const {
     for (size_t index = 0; index < list.size(); ++index) {
       if (list[index].ip == ip) return index;
     }

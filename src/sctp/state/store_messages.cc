@@ -42,6 +42,7 @@ void Store::DeferTo(size_t shards) {
 std::span<const WindowRefund> Store::Fork(size_t shard, StorePart& part) {
   HITLESS_ASSERT(shard < deferring_to());
   if (part.shards_ != deferring_to()) part.user_ = user_.MakePart(shard, part.shards_ = deferring_to());
+  part.Prefetch();
   if (!has_deferred_) return {};
   std::vector<WindowRefund>& refunds = part.refunds_;
   refunds.clear();

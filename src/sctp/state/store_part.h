@@ -34,6 +34,10 @@ class Totals {
 // All that some facts do beyond their own associations, kept for Store::Join. Sizes are differences here, and may wrap.
 class StorePart {
  public:
+  // The loop has read them last. PushForOtherThread sees to those after the first few.
+  void Prefetch() const {
+    if (peers_.capacity() > 0) ClaimMembers(peers_.data(), peers_.data() + std::min<size_t>(peers_.capacity(), 8));
+  }
   PeerUsage& UsageOf(const Tcb& tcb) {
     PeerAccount* const account = tcb.account.account.get();
     if (account == latest_.first) return *latest_.second;

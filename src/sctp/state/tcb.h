@@ -75,7 +75,10 @@ struct Tcb : Control {
     PrefetchLine(&account);
     PrefetchMembers(&unread, &inbound);
   }
-  void PrefetchForSend() const { ClaimMembers(&state, &unread); }
+  void PrefetchForSend() const {
+    ClaimMembers(&state, &unread);
+    PrefetchLine(&held);  // for a snapshot
+  }
   void PrefetchForFact() const { ClaimMembers(&state, this + 1); }
   void PrefetchForPacket() const {
     PrefetchMembers(&peer.limits.receive_memory, &state);

@@ -121,6 +121,10 @@ The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `t
 
 In one run of 18, the Diameter server of `tests/proxy/backend.py` crashed with a broken pipe, as it answered a relay that the test had just killed. It now drops that answer. `proxy_servers` asserts what it did, and still demands an answer to every request. [It is checked](proxy.md#the-tests-that-had-changed).
 
+## The slow peer's wall (not yet checked by another)
+
+`test_slow_peer_is_told_from_a_prompt_one_also_by_the_next_primary` failed once in 28 runs. Its wall let DATA through behind an AUTH and an ASCONF, so the queue could drain. It now drops those packets too. The assertions are the same.
+
 ## The proxy's simulator (not yet checked by another)
 
 A backend that the proxy has left now loses what it has not read, and a quarter of the backends reject checks. Both are stricter. A peer may outlive its leg only if its backend rejects checks, or was sent a packet after its end. That is stricter on a noisy wire, and looser for an ABORT that is lost with the primary's power.

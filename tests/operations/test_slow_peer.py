@@ -18,10 +18,10 @@ def test_slow_peer_is_told_from_a_prompt_one_also_by_the_next_primary(make_site)
         return next(each for each in site.b.ask("peers")["peers"] if each["name"] == address)
 
     assert peer("10.8.0.11")["rtt_ms"] > 0 and peer("10.8.0.11")["window_bytes"] > 10_000
-    # It drops what begins with DATA or a SACK, and is long enough to hold an echo.
+    # It drops what begins with DATA, a SACK or the AUTH of an ASCONF, and is long enough to hold an echo.
     router.shell(
         "nft 'add table ip wall; add chain ip wall on { type filter hook forward priority 0; };"
-        " add rule ip wall on ip daddr 10.8.0.11 @th,160,8 { 0, 3 } ip length > 150 drop'"
+        " add rule ip wall on ip daddr 10.8.0.11 @th,160,8 { 0, 3, 15 } ip length > 150 drop'"
     )
     eventually(
         lambda: (found := peer("10.8.0.11"))["queue_age_ms"] > 2500 and found["counters"]["retransmitted_chunks"]

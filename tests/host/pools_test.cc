@@ -44,6 +44,8 @@ TEST_F(PoolFile, BadBackendIsRefusedWithItsLineAndTheRemedy) {
            {"['[2001:db8::11]:2905']", "a `service` address of that family"},
            {"['192.0.2.1:3000']", "an address of its own"},
            {"['203.0.113.1:2905']", "name one on that network"},
+           {"['192.0.2.11:2905 ']", "and a port"},
+           {"['127.0.0.1:2905']", "that both machines can reach"},
            {"['224.0.0.1:2905']", "the address of one machine"},
            {"['192.0.2.11:2905', '192.0.2.11:2905']", "remove one"}}) {
     EXPECT_THAT(ProblemWith(PoolOf(backends)), AllOf(StartsWith("h.toml:10: "), HasSubstr(remedy))) << backends;
@@ -54,6 +56,7 @@ TEST_F(PoolFile, ListenerAndPoolMustFit) {
   const std::string good = PoolOf("['192.0.2.11:2905']");
   EXPECT_THAT(ProblemWith("[[listener]]\nport = 1\npool = 'q'"),
               AllOf(StartsWith("h.toml:8: "), HasSubstr("add a [pool.q]")));
+  EXPECT_THAT(ProblemWith(good + "backend = ['192.0.2.12:1']"), HasSubstr("written [[pool.p.backend]]"));
   EXPECT_THAT(ProblemWith("[pool.q]\nbackends = '192.0.2.11:1'"), HasSubstr(R"(the line pool = "q")"));
   EXPECT_THAT(ProblemWith(good + "[[listener]]\nport = 1\npool = 'p'\napplication = 'echo'"),
               HasSubstr("remove one of the two"));

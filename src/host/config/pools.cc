@@ -75,7 +75,7 @@ std::optional<BackendSettings> ParseBackend(const std::string& text) {
   const std::string host = has_brackets ? text.substr(1, colon - 2) : text.substr(0, colon);
   const std::optional<IpAddress> address = IpAddress::Parse(host);
   uint32_t port = 0;
-  if (colon == std::string::npos || !address || has_brackets != (host.find(':') != std::string::npos) ||
+  if (colon == std::string::npos || text.find_first_not_of("0123456789", colon + 1) != std::string::npos || !address || has_brackets != (host.find(':') != std::string::npos) ||
       !absl::SimpleAtoi(text.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX)
     return std::nullopt;
   return BackendSettings{text, {*address}, static_cast<uint16_t>(port)};
@@ -96,6 +96,8 @@ std::optional<std::string> ObjectionTo(const BackendSettings& backend, const std
       return "has a gateway's own address; the pair dials from its `service` addresses, so name one on that network";
     if (!ours.empty() && std::ranges::count(ours, address.family(), &IpAddress::family) == 0)
       return "is of another address family than the nodes; give them a `service` address of that family";
+    if (!ours.empty() && !sctp::IsInScope(config.node.sctp, address, ours.front()))
+      return "is on the loopback, link-local or ignored; name an address that both machines can reach";
   }
   for (const PoolSettings& other : config.pools) {
     const auto is_same = [&](const BackendSettings& each) { return each.IsAt(backend); };

@@ -115,7 +115,8 @@ void Section::Table(std::string_view key, const std::function<void(Section&)>& r
 void Section::Each(std::string_view key, const std::function<void(Section&)>& read) {
   const toml::node* node = Find(key);
   if (!node || (node->is_array() && node->as_array()->empty())) return;
-  const std::string title = fmt::format("[[{}]]", key);
+  const std::string outer = title_.starts_with('[') ? title_.substr(1, title_.size() - 2) + "." : "";
+  const std::string title = fmt::format("[[{}{}]]", outer, key);
   if (!Check(node->is_array_of_tables(), key, *node, "a list of tables, each written " + title)) return;
   for (const toml::node& element : *node->as_array()) {
     Section section(*element.as_table(), title, problems_);

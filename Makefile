@@ -9,7 +9,7 @@ BUSY = '^(sim\.|model\.|fuzz_|build_fuzzers|lint)'
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup demo check test slow-tests mutants promises bench stalls held acceptance package format lint clean
+.PHONY: all setup demo check test slow-tests mutants promises bench stalls held acceptance package image format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -64,6 +64,12 @@ bench stalls held acceptance: all
 package:
 	@tools/setup.sh tools/packages.txt packaging/packages.txt
 	packaging/build.sh build/package
+
+image: setup
+	@tools/setup.sh packaging/image-packages.txt
+	cmake --preset $(PRESET)
+	$(COMPILE) --target hitless hitless-exec hitless_portable_preload
+	packaging/image.sh $(BUILD)
 
 format: setup
 	clang-format -i $(SOURCES)

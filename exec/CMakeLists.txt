@@ -20,6 +20,11 @@ target_compile_options(hitless_sockets PUBLIC -fno-sanitize=all -U_FORTIFY_SOURC
 target_compile_options(hitless_sockets PUBLIC -ftls-model=initial-exec)
 target_link_options(hitless_sockets INTERFACE -fno-sanitize=all LINKER:--as-needed)
 target_link_options(hitless_preload PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/preload/exports.map)
+# The same for another distribution's image, which may have no libstdc++, or an older one.
+add_library(hitless_portable_preload SHARED EXCLUDE_FROM_ALL $<TARGET_OBJECTS:hitless_preload>)
+target_link_libraries(hitless_portable_preload PRIVATE hitless_sockets)
+target_link_options(hitless_portable_preload PRIVATE -static-libstdc++
+                    LINKER:--gc-sections,--exclude-libs=ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/preload/exports.map)
 
 file(GLOB replay_sources CONFIGURE_DEPENDS replay/*.cc)
 add_library(hitless_replay STATIC ${replay_sources})

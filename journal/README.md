@@ -44,6 +44,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [sctp-work-per-message](sctp-work-per-message.md): What a shard no longer waits for.
 - [streams-in-use](streams-in-use.md): Sequence numbers only for the streams in use.
 - [proxy](proxy.md): A pool of backends in place of an application.
+- [containers](containers.md): The image, the folder for `hitless exec`, and why one peer is slow.
 - [runs](runs.md): Runs in the mailbox, and commits that only clear marks.
 - [table-ahead](table-ahead.md): A worker that joins no longer stalls the others for the table.
 - [seal](seal.md): A spool is offered only once no machine can have a later copy.

@@ -75,8 +75,9 @@ std::optional<BackendSettings> ParseBackend(const std::string& text) {
   const std::string host = has_brackets ? text.substr(1, colon - 2) : text.substr(0, colon);
   const std::optional<IpAddress> address = IpAddress::Parse(host);
   uint32_t port = 0;
-  if (colon == std::string::npos || text.find_first_not_of("0123456789", colon + 1) != std::string::npos || !address || has_brackets != (host.find(':') != std::string::npos) ||
-      !absl::SimpleAtoi(text.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX)
+  if (colon == std::string::npos || text.find_first_not_of("0123456789", colon + 1) != std::string::npos || !address ||
+      has_brackets != (host.find(':') != std::string::npos) || !absl::SimpleAtoi(text.substr(colon + 1), &port) ||
+      port == 0 || port > UINT16_MAX)
     return std::nullopt;
   return BackendSettings{text, {*address}, static_cast<uint16_t>(port)};
 }

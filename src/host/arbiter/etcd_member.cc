@@ -14,8 +14,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr char kTransactPath[] = "/v3/kv/txn";
-// Longer than an election, which is the usual reason for silence.
-constexpr Duration kDoubtTokenAfter = 4s;
 constexpr Duration kDoubtEvery = 1s;
 constexpr Duration kLongestPatience = 30s;
 
@@ -76,7 +74,9 @@ void EtcdMember::Post(HttpRequest request, HttpLoop::Done done) {
   const bool is_swap = request.open_since.has_value();  // which is of no use later
   if (!is_swap) request.timeout = std::clamp(latest_wait_ * 3 / 2, kGiveUpAfter, kLongestPatience);
   loop_.Post(std::move(request), [this, done = std::move(done), posted_at = Now()](absl::StatusOr<HttpResponse> reply) {
-    latest_wait_ = Now() - posted_at;
+    if (reply.ok()) answered_at_ = Now();
+    // If it has answered another meanwhile, then this one did not fail for its slowness.
+    if (reply.ok() || answered_at_ < posted_at) latest_wait_ = Now() - posted_at;
     done(std::move(reply));
   });
 }
@@ -108,7 +108,7 @@ void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
 // waits to reach that place. That looks like an outage, after which the token would still be good. So the token is
 // blamed only if the member answers a request without it both before and after it has failed one with it.
 void EtcdMember::DoubtToken(Instant failed_request_posted_at) {
-  if (Now() < login_.accepted_at() + kDoubtTokenAfter || Now() < doubted_at_ + kDoubtEvery) return;
+  if (login_.accepted_at() > failed_request_posted_at || Now() < doubted_at_ + kDoubtEvery) return;
   doubted_at_ = Now();
   const auto judge = [this, failed_request_posted_at,
                       token = login_.token()](const absl::StatusOr<HttpResponse>& response) {

@@ -51,7 +51,8 @@ class EtcdMember {
   std::optional<KnownCluster> cluster_;  // from the latest success
   Instant doubted_at_ = kLongAgo;
   Instant serves_since_ = kLongAgo;  // its first answer without the token, since that was last accepted
-  Duration latest_wait_{};           // for the end of a request, answered or not
+  Instant answered_at_ = kLongAgo;
+  Duration latest_wait_{};  // for the end of a request, answered or not
   bool polling_ = false;
   std::function<void(absl::Status)> awaiting_poll_;
   std::vector<Done> awaiting_next_poll_;

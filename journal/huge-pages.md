@@ -10,3 +10,15 @@ Both machines judge the load by the count of facts. At rest nothing has changed:
 - The allocator purges buffers that a burst has freed, and the smallest purge splits a huge page. One that had lost under a sixteenth counted as moved, and stayed split for good.
 - One that had lost more was moved again when it filled. At 600,000 messages/s that took 3 to 5% of a core without end, and each move stops whoever touches that memory for a millisecond or more.
 - The standby has few packets, so its pace is never heavy.
+
+## What it gained
+
+On the EPYC at 600,000/s, 9 s into three runs each, in MB:
+
+| anonymous memory, and how much of it is in huge pages | primary | standby |
+| --- | --- | --- |
+| before | 205, 30; 185, 80; 189, 48 | 129, 54; 110, 22; 119, 54 |
+| after | 345, 196; 211, 192; 196, 178 | 201, 148; 144, 130; 135, 122 |
+
+So nine tenths are in huge pages, for about 20 MB more. In the first run after, the pair fell behind and its buffers grew. The time that this saves was not measured by itself: see [the work for each message](work-for-each-message.md).
+We had expected a quarter of the computing, as `thp:always` once gave `pair_speed`. But on today's Xeon that setting made no difference there (1,496 ns against 1,451), and the EPYC gained far less in all.

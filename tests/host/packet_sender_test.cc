@@ -39,6 +39,17 @@ TEST_F(PacketSenderTest, OneDispatchIsEnoughWhateverTheWorkersAreDoing) {
   }
 }
 
+// The packets name sockets that do not exist, so the kernel refuses them.
+TEST_F(PacketSenderTest, PacketsFromTwoAddressesTakeOneStepForEachUnderLoad) {
+  SendQueue queue;
+  for (int count = 0; count < 30; ++count)
+    queue.Add({{{.local = Address(count % 2), .remote = Address(10 + count % 3)}, AsBytes("packet")}, -1 - count % 2});
+  queue.Submit();
+  for (int step = 0; step < 2; ++step)
+    EXPECT_EQ(queue.Serve(/*in_gso_batches=*/true, [](uint32_t) { return false; }).taken, 15u);
+  EXPECT_EQ(queue.backlog(), 0u);
+}
+
 TEST_F(PacketSenderTest, PacketIsSentAgainIfTheLeaseLapsedDuringItsSystemCall) {
   static const FileDescriptor kSocket(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
   sockaddr_in own{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};

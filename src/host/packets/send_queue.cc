@@ -1,5 +1,6 @@
 #include "host/packets/send_queue.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace hitless::host {
@@ -7,6 +8,18 @@ namespace {
 
 // Enough that the busiest peer keeps up, though it is served only once in a round.
 constexpr size_t kPacketsPerPeerInRound = 3 * kMaxPacketsAtOnce;
+
+// Each has a socket of its own, and a system call ends where the socket changes. Order holds only between two
+// addresses.
+void GroupByOwnAddress(std::span<const OutgoingPacket*> packets) {
+  while (!packets.empty()) {
+    const auto is_from_first = [local = packets.front()->datagram.route.local](const OutgoingPacket* packet) {
+      return packet->datagram.route.local == local;
+    };
+    const auto other = std::ranges::find_if_not(packets, is_from_first);
+    packets = {std::stable_partition(other, packets.end(), is_from_first), packets.end()};
+  }
+}
 
 }  // namespace
 
@@ -102,6 +115,7 @@ void SendQueue::PlanRound(bool in_gso_batches) {
       unsorted = unsorted.subspan(some.size());
     }
   }
+  if (in_gso_batches) GroupByOwnAddress(round_);
 }
 
 // Between rounds only the peers' queues point into the batches, and each one's first packet is its oldest.

@@ -2,18 +2,14 @@
 
 #include <algorithm>
 #include <bit>
-#include <fstream>
 #include <utility>
 
 #include "host/kernel/lapse.h"
 #include "host/system/clock.h"
 
-#include "host/loop/trace.h"
 namespace hitless::host {
 namespace {
 
-const int X = [] { int x = 0; std::ifstream("/dev/shm/loopx") >> x; return x; }();
-std::atomic<Instant> forked_at = kLongAgo;
 constexpr Duration kTick = 500us;
 // A worker that has been called and has not come by then gets no core, and another is called.
 constexpr Duration kLongestWakeUp = 1ms;
@@ -84,23 +80,18 @@ void Pool::UseWorkers(bool in_use) {
 
 void Pool::RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) {
   HITLESS_ASSERT(tasks >= 1 && tasks <= kMostTasks);
-  Span span{'F'};
-  const auto traced = [&](size_t n) { Span s{'t', int64_t(n)}; task(n); };
-  const absl::FunctionRef<void(size_t)> ref = traced;
-  task_ = &ref;
-  forked_at = Now();
+  task_ = &task;
   unfinished_ = tasks - 1;
   unclaimed_ = (~uint64_t{0} >> (kMostTasks - tasks)) - 1;
   CallForFork();
   Instant began = Now();
-  ref(0);
+  task(0);
   do {
     // The limit is for a loop that was preempted.
     cost_of_task_ += (std::min(Now() - began, 4 * cost_of_task_ + kForkPerThread) - cost_of_task_) / 4;
     CallForFork();
     began = Now();
   } while (RunTask(0));
-  while (X & 8 && unfinished_ > 1 && Help()) continue;
   while (unfinished_ > 0 && Now() < began + kLongestSpinAtJoin) continue;
   for (Worker& worker : workers_) {
     if (unfinished_ == 0) return;
@@ -137,7 +128,7 @@ Instant Pool::Dispatch(Instant now, Instant spare_until) {
   for (Worker& worker : workers_) worker.in_step.HurryIfOlderThan(kLongestStep);
   Lock lock(mutex_);
   const auto lags = [&](const Job* job) {
-    return job->is_free() && std::min(job->due_, X & 1 ? kNever : job->behind_since_) < now - kLagOfJob;
+    return job->is_free() && std::min(job->due_, job->behind_since_) < now - kLagOfJob;
   };
   const auto has_nothing_to_do = [](const Worker& worker) { return worker.sleeps && worker.looks_at == kNever; };
   const bool must_work = !has_workers() || std::ranges::any_of(jobs_, lags);
@@ -153,7 +144,6 @@ Instant Pool::Dispatch(Instant now, Instant spare_until) {
 
 bool Pool::Help() {
   Lock lock(mutex_);
-  if (X & 4 && Now() < forked_at.load() + 5ms && has_workers() && std::ranges::any_of(workers_, &Worker::sleeps)) return UnlockAndWake(lock, CallForJobs(Now())), false;
   Job* const job = MostUrgent(Now());
   if (!job) return false;
   RunStep(*job, lock);
@@ -192,10 +182,7 @@ void Pool::Sleep(Worker& worker, Lock& lock) {
   worker.sleeps = true;
   worker.looks_at = alarm;
   lock.unlock();
-  { Span s{'s'}; bool got = false;
-    if (X & 2 && Now() < forked_at.load() + 5ms)
-      for (const Instant until = std::min(alarm, Now() + 700us); Now() < until && !(got = sem_trywait(reinterpret_cast<sem_t*>(&worker.wake)) == 0);) __builtin_ia32_pause();
-    if (!got && Now() < alarm) worker.wake.AcquireUntil(alarm); }
+  worker.wake.AcquireUntil(alarm);
   lock.lock();
   worker.sleeps = false;
 }
@@ -221,7 +208,7 @@ void Pool::RunStep(Job& job, Lock& lock) {
   const bool works_alone =
       std::ranges::all_of(workers_, [](const Worker& worker) { return worker.looks_at == kNever; });
   UnlockAndWake(lock, works_alone ? 0 : CallForJobs(job.running_since_));
-  const Instant next = [&] { Span s{'j', job.patience_ / 1us}; return job.step_(); }(), now = Now();
+  const Instant next = job.step_(), now = Now();
   lock.lock();
   job.running_since_ = kNever;
   job.due_ = std::min(job.due_, std::max(next, now));
@@ -241,12 +228,6 @@ Pool::WorkerSet Pool::CallForJobs(Instant now) {
   for (const Worker& worker : workers_) {
     first_look = std::min(first_look, worker.looks_at);
     unserved -= worker.looks_at <= now && worker.looks_at > now - kLongestWakeUp ? 1 : 0;
-  }
-  if (X & 16 && now < forked_at.load() + 5ms) {
-    int due = 0;
-    for (const Job* const job : jobs_) due += job->is_free() && job->due_ <= now;
-    for (const Worker& worker : workers_) due -= worker.looks_at <= now && worker.looks_at > now - kLongestWakeUp;
-    if (due > 0) return Call(due, now);
   }
   return Call(unserved > 0 || first_deadline < first_look ? 1 : 0, now);
 }

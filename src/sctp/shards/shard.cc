@@ -210,10 +210,9 @@ void Shard::Flush(Duration linger) {
         return packets < packet_limit && sends_returned_ < kSendsReturnedPerTurn;
       },
       [&](size_t index) { ExpectLookup(id_at(index)); }, with_entry([](const Entry& entry) { entry.Prefetch(); }),
-      with_entry([this](const Entry& entry) { output_.PrefetchSoon(&entry.association.tcb()); }),
+      with_entry([](const Entry& entry) { entry.association.tcb().PrefetchForPacket(); }),
       with_entry([](const Entry& entry) { entry.association.PrefetchQueues(); }),
       with_entry([](const Entry& entry) { entry.association.sender().PrefetchUnsent(); }));
-  output_.PrefetchSoon(nullptr);
 }
 
 void Shard::FlushNext(Duration linger, uint64_t packet_limit) {

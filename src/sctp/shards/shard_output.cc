@@ -23,7 +23,6 @@ void ShardOutput::Record(const Fact& fact) { HITLESS_ASSERT(RecordIfItFits(fact)
 // The store and the log are everybody's, so no fault within them can be contained.
 bool ShardOutput::RecordIfItFits(const Fact& fact) {
   const AssertionsThrow never(false);
-  PrefetchSoon(nullptr);
   if (!is_forked_) return outlets_.recorder.RecordIfItFits(fact);
   if (!outlets_.store.Apply(fact, part_)) return false;
   AppendRecord(facts_, fact);
@@ -34,7 +33,6 @@ bool ShardOutput::RecordIfItFits(const Fact& fact) {
 template <typename T>
 void ShardOutput::RecordAndMove(T fact) {
   if (!is_forked_) return Record(std::move(fact));
-  PrefetchSoon(nullptr);
   const size_t before = facts_.size();
   const bool fits = [&] {
     const AssertionsThrow never(false);

@@ -32,26 +32,12 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   // As in ShardHost, which first does what it can.
   bool IsAwaitedBySnapshot(const Tcb& tcb) const { return !outlets_.host->PrepareFollowers(shard_, tcb); }
 
-  // A core has only so many misses under way, so it would stand still if it were asked for all of an association at
-  // once. This asks for the TCB amid the work on an earlier one: at its first fact or packet, or else in the next call.
-  void PrefetchSoon(const Tcb* tcb) {
-    static const bool off = getenv("OFF");
-    if (off) {
-      if (tcb) tcb->PrefetchForPacket();
-      return;
-    }
-    if (const Tcb* const due = std::exchange(expected_, tcb)) due->PrefetchForPacket();
-  }
-
   void Record(const Fact& fact) override;
   bool RecordIfItFits(const Fact& fact) override;
   void RecordFresh(MessageReceived&& fact) override;
   void RecordFresh(SendQueued&& fact) override;
   FormatLevel format() const override { return outlets_.recorder.format(); }
-  void Send(const Datagram& datagram) override {
-    PrefetchSoon(nullptr);
-    sink_->Send(datagram);
-  }
+  void Send(const Datagram& datagram) override { sink_->Send(datagram); }
   void SendAfterBarrier(const Datagram& datagram) override { sink_->SendAfterBarrier(datagram); }
   GateMark MarkTurn() override { return sink_->MarkTurn(); }
   void SendWith(GateMark turn, const Datagram& datagram) override { sink_->SendWith(turn, datagram); }
@@ -72,7 +58,6 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   const size_t shard_;
   bool is_forked_ = false;
   PacketSink* sink_;
-  const Tcb* expected_ = nullptr;
   SharedBytes facts_;
   StorePart part_;
   std::vector<Line> lines_;

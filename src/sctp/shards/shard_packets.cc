@@ -49,10 +49,11 @@ void Shard::TakePackets(const DealtPackets& dealt) {
       },
       [&](size_t index) { PrefetchPacket(*own[index].datagram); },
       [&](size_t index) { table.ExpectKey(KeyOf(*own[index].datagram)); },
-      [&](size_t index) { output_.PrefetchSoon(own[index].tcb = table.FindByKey(KeyOf(*own[index].datagram))); },
+      [&](size_t index) {
+        if ((own[index].tcb = table.FindByKey(KeyOf(*own[index].datagram)))) own[index].tcb->PrefetchForPacket();
+      },
       with_tcb(&Shard::ExpectPacket), with_tcb(&Shard::ExpectPacketsAssociation),
       with_tcb(&Shard::ExpectPacketsChunks));
-  output_.PrefetchSoon(nullptr);
   reading_.own.clear();
   reading_.left_tags.clear();
   reading_.spent.clear();

@@ -42,6 +42,8 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [takeover-at-the-peak](takeover-at-the-peak.md): A takeover and a rejoin at the highest load.
 - [shard-by-tag](shard-by-tag.md): A packet's tag names its shard.
 - [sctp-work-per-message](sctp-work-per-message.md): What a shard no longer waits for.
+- [work-for-each-message](work-for-each-message.md): Stores to cold lines, the loop's own work, and rules of the pool that lost.
+- [huge-pages](huge-pages.md): A busy gateway's buffers stay in huge pages.
 - [streams-in-use](streams-in-use.md): Sequence numbers only for the streams in use.
 - [proxy](proxy.md): A pool of backends in place of an application.
 - [containers](containers.md): The image, the folder for `hitless exec`, and why one peer is slow.

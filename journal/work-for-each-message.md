@@ -27,6 +27,9 @@ Each of those waits until all earlier stores have left the core, and the earlier
 The next block is found by allocating one of the same size and freeing it again, which takes about 10 ns. These were not timed by themselves: `prefetchw` for lines that will be written, a send's facts in four lines of the TCB in place of seven,
 checkpoints that are exchanged in place, and picking a shard's packets by vectors.
 
+A visit asks for some 30 lines at once, which is more than a core can have under way. To ask for the TCB's in the middle of the work instead (the commit "Try asking for a TCB amid the work on an earlier one")
+gave 2,147 and 2,168 ns against 2,162 and 2,213, and in a noisier round 2,595 and 2,610 against 2,567 and 2,753. That is within the noise, so it was removed.
+
 In the whole gateway, with [huge pages](huge-pages.md) and with the changes that others made meanwhile to SACKs and streams:
 
 | | before | after |
@@ -58,7 +61,7 @@ Sends used to be sorted by the loop, for 0.9% of it. Each shard now reads all id
 The same trace showed that a fork is not what waits. It lasts 470 µs, and 5.7 threads of six take part. They arrive after 4, 20, 35, 50, 72 and 114 µs, and the loop waits 80 µs for the last, while the others do jobs.
 So smaller tasks, or taking over part of one, could gain 5% of the loop's time and none of the cores'. The items of one shard share its timers, its queue and its output, so another thread cannot take them from a core that has stopped.
 
-We tried other rules, in one run each of `ten=800` on the Xeon.
+We tried other rules, in one run each of `ten=800` on the Xeon. They and the tracing are in the commit "Try other rules of the pool, and trace its threads".
 
 | | p50, p99 in ms | cores |
 | --- | --- | --- |

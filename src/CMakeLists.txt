@@ -13,7 +13,8 @@ hitless_layer(mailbox hitless_sctp)
 hitless_layer(aside hitless_mailbox absl::statusor absl::strings nlohmann_json::nlohmann_json PkgConfig::sqlite)
 hitless_layer(spool hitless_mailbox)
 hitless_layer(health hitless_pair hitless_mailbox)
-hitless_layer(node hitless_replication hitless_health hitless_transport hitless_spool)
+hitless_layer(log hitless_replication hitless_pair hitless_transport hitless_spool)
+hitless_layer(node hitless_log hitless_health)
 
 hitless_layer(host hitless_node absl::statusor absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
               PkgConfig::toml spdlog::spdlog Threads::Threads)

@@ -4,18 +4,18 @@
 
 #include "cli/output.h"
 #include "host/wal/disk_trial.h"
-#include "node/disk_budget.h"
+#include "log/disk_budget.h"
 
 namespace hitless::cli {
 
 std::optional<std::string> LimitsLoweredByDisk(const host::Config& config) {
   const pair::Config& pair = config.node.pair;
   const size_t room = host::WalRoom(config.state_dir);
-  const size_t needed = node::DiskBudget::RoomFor(config.node.sctp);
+  const size_t needed = log::DiskBudget::RoomFor(config.node.sctp);
   if (room >= needed || pair.wal_optional || (pair.single && !pair.wal_always)) return std::nullopt;
   sctp::Config lowered = config.node.sctp;
-  node::DiskBudget budget(lowered);
-  budget.Follow({room}, node::Replica());
+  log::DiskBudget budget(lowered);
+  budget.Follow({room}, log::Replica());
   budget.LimitGrants(lowered);
   return fmt::format(
       "The limits need {} of disk, and the WAL has {}. So this machine holds at most {} of received messages, and {} "

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "health/context.h"
+#include "log/context.h"
 #include "node/config.h"
 #include "node/counters.h"
-#include "node/link.h"
+#include "node/environment.h"
 #include "node/load_controller.h"
-#include "node/note_keeper.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::node {
@@ -34,7 +34,6 @@ struct Context {
             peers,
             verdict};
   }
-  size_t disk_size() const { return std::max(config.disk_size, wal_room); }  // It may have been enlarged.
 
   Config config;
   Environment& environment;
@@ -47,16 +46,9 @@ struct Context {
   health::PeerTable peers{config.pair.side, watch};
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
-  // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.
-  uint64_t first_segment = 0;
-  uint64_t next_segment = 1;
-  uint64_t wal_tickets = 0;           // that this process has given out
-  size_t disk_room = SIZE_MAX;        // at the latest trial of the disk
-  size_t wal_room = SIZE_MAX;         // likewise, with what the WAL has taken already
-  size_t mates_disk_size = SIZE_MAX;  // likewise
-  uint64_t wal_syncs = 0;
   NoteKeeper revealed{membership, arbiter, watch, environment};
   flow::Policy load;
+  log::Context log{config, environment, counters, watch, mate, arbiter, membership, load, revealed, link};
 };
 
 }  // namespace hitless::node

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/time.h"
+#include "log/counters.h"
 #include "mailbox/counters.h"
 #include "sctp/types/counters.h"
 
@@ -21,31 +22,17 @@ struct Histogram {
   }
 };
 
-struct Counters {
+struct Counters : log::Counters {
   sctp::Counters sctp;
   mailbox::Counters mailbox;
-  Histogram commit;    // how long output waited in the gate
-  Histogram takeover;  // from the last sign of the former primary to our first output
-  Duration back_pressure{};
+  Histogram commit;          // how long output waited in the gate
+  Histogram takeover;        // from the last sign of the former primary to our first output
   Duration unprotected{};    // as primary
   Duration protected_for{};  // likewise, and without a break; a single gateway always counts
 
   uint64_t role_changes = 0;
   uint64_t takeovers = 0;
   uint64_t lease_lapses = 0;
-  uint64_t catch_ups = 0;
-  uint64_t catch_ups_from_log = 0;
-  uint64_t deliveries_reused = 0;
-  uint64_t sends_reused = 0;
-  uint64_t chunks_reused = 0;
-  uint64_t ranges_differing = 0;
-  uint64_t link_batches = 0;
-  uint64_t link_bytes = 0;
-  uint64_t link_resumptions = 0;
-  uint64_t wal_bytes = 0;
-  uint64_t wal_segments = 0;
-  uint64_t wal_failures = 0;
-  uint64_t wal_give_ups = 0;
   uint64_t packets_relayed = 0;
   uint64_t packets_sent_through_mate = 0;
   uint64_t packets_replayed = 0;

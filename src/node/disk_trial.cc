@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/promise.h"
-#include "node/wal.h"
+#include "log/wal.h"
 
 namespace hitless::node {
 namespace {

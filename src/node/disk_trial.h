@@ -5,9 +5,11 @@
 #include "pair/lag.h"
 #include "pair/watch.h"
 
-namespace hitless::node {
-
+namespace hitless::log {
 class Wal;
+}
+
+namespace hitless::node {
 
 // Whether this machine's disk could carry the log alone, as it must when the other machine fails.
 //

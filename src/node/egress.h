@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "node/mate_feed.h"
+#include "log/mate_feed.h"
+#include "node/context.h"
 
 namespace hitless::node {
 

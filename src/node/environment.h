@@ -1,26 +1,24 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <memory>
-
 #include "base/deferred_bytes.h"
-#include "base/event_log.h"
-#include "base/names.h"
-#include "base/random.h"
+#include "log/environment.h"
 #include "pair/config.h"
 #include "pair/heartbeat.h"
 #include "pair/record.h"
-#include "replication/wal_format.h"
 #include "sctp/types/packet_list.h"
 #include "spool/orders.h"
-#include "transport/quality.h"
 
 namespace hitless::node {
 
+// A node is built around its log, and uses nearly all of that layer. These three are its own, and hide the log's.
+using namespace log;
+struct Config;
+struct Context;
+struct Counters;
+
 // Everything that a node does to the world: Linux in production, a model in the simulator.
 // No call but RunTogether blocks or calls back into the node, and bytes are copied before it returns.
-class Environment : public EventLog, public Random {
+class Environment : public log::Environment {
  public:
   // To a peer, from route.local. Packets between the same two SCTP ports and addresses leave in order.
   virtual void SendPacket(const sctp::Datagram& datagram) = 0;
@@ -49,13 +47,6 @@ class Environment : public EventLog, public Random {
 
   // Dials an authenticated, encrypted byte stream to the mate. Node::OnLinkOpened or OnLinkClosed follows.
   virtual ConnectionId OpenLink(pair::Network network) = 0;
-  virtual transport::Quality Measure(ConnectionId link) = 0;
-  // These three serve the link's connections and the applications'. A closed one is ignored.
-  virtual void Send(ConnectionId connection, ByteView bytes) = 0;
-  virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that wait for room to be sent
-  virtual void Close(ConnectionId connection) = 0;      // after one try to write them; the node is not told
-  // As Send, but a host with threads keeps a reference in place of a copy.
-  virtual void SendShared(ConnectionId connection, const SharedBytes& bytes) { Send(connection, bytes.Flat()); }
   virtual void SendDeferred(ConnectionId id, std::unique_ptr<DeferredBytes> bytes) { Send(id, bytes->Make()); }
 
   // For the operator's hook, which must hear of a role however short it is.
@@ -65,30 +56,14 @@ class Environment : public EventLog, public Random {
   // From now on, requests go to the arbiter of the last Node::OfferArbiter.
   virtual void SwitchArbiter() {}
 
-  // WAL operations take effect in order. The first append to a segment creates it; segment numbers grow.
-  // Node::OnWalSynced(ticket) follows once this append and all before it are durable. After a failure
-  // (Node::OnWalFailed) nothing more is written to that segment, and none of its later tickets is reported.
-  virtual void AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) = 0;
-  virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
   // That segment, of an earlier process, is damaged. Its removal takes it out of the WAL, but keeps its bytes.
   virtual void PreserveWal(uint64_t /*segment*/) {}
-  // The next process is told, by Node::RecallRevealed, unless the machine boots first.
-  virtual void NoteRevealed(const pair::Revealed&) {}
   // Writes and syncs a little beside the WAL, and looks whether the WAL could grow to `room` bytes in all.
   // Node::OnDiskTried follows, unless the disk hangs. So does OnDiskMeasured, if the free room is known.
   virtual void TryDisk(size_t room) = 0;
 
   // For the machine's spool::Shelf, which carries out orders in turn. Node::OnSpoolReport follows each.
   virtual void OrderSpool(spool::Order order) = 0;
-
-  // Calls `task` once with each number below `tasks`, in any order or at the same time, and returns when all calls
-  // have. Task 0 runs on the caller's thread, and it alone may use the environment.
-  virtual void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) {
-    for (size_t number = 0; number < tasks; ++number) task(number);
-  }
-
-  // Destroys `garbage` where that holds up nothing: freeing gigabytes would look like a pause to the mate.
-  virtual void Dispose(std::shared_ptr<void> garbage) = 0;
 };
 
 }  // namespace hitless::node

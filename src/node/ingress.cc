@@ -180,7 +180,7 @@ Instant Ingress::ProcessQueued() {
   ProcessLeft();
   ReceiveRelayed();
   // Output leaves at the end of a turn. What a sync has just allowed must not wait for a thousand more packets.
-  const bool has_synced = std::exchange(wal_syncs_seen_, context_.wal_syncs) != context_.wal_syncs;
+  const bool has_synced = std::exchange(wal_syncs_seen_, context_.log.wal_syncs) != context_.log.wal_syncs;
   if (std::exchange(took_queued_, false) && has_synced) return context_.watch.now();
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
   queued_per_turn_ =

@@ -1,15 +1,15 @@
 #include "node/node.h"
 
+#include "log/recovery.h"
 #include "node/joining.h"
 #include "node/primary.h"
-#include "node/recovery.h"
 
 namespace hitless::node {
 
 Node::Node(Config config, Environment& environment, Instant now)
     : context_(std::move(config), environment, now),
       replica_(std::make_unique<Replica>()),
-      local_(std::make_unique<LocalLog>(context_, *replica_)),
+      local_(std::make_unique<LocalLog>(context_.log, *replica_)),
       recovery_(std::make_unique<Recovery>(environment, context_.config.sctp.Applications())),
       work_(std::make_unique<Joining>(context_)),
       server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox,
@@ -18,7 +18,7 @@ Node::Node(Config config, Environment& environment, Instant now)
 Node::~Node() = default;
 
 void Node::Recover(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as) {
-  context_.next_segment = segment + 1;
+  context_.log.next_segment = segment + 1;
   recovery_->Read(segment, piece, written_as);
 }
 
@@ -53,7 +53,7 @@ void Node::FinishRecovery() {
     kept_.Keep(ReplaceCopy(std::move(current->replica)));
     for (std::unique_ptr<Replica>& copy : current->salvaged) kept_.Keep(std::move(copy));
   }
-  local_ = std::make_unique<LocalLog>(context_, *replica_, found.back().end);
+  local_ = std::make_unique<LocalLog>(context_.log, *replica_, found.back().end);
   context_.membership.Inherit(remains, context_.revealed.note());
 }
 

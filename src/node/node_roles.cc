@@ -103,7 +103,7 @@ void Node::BecomeStandby() {
 
 std::unique_ptr<Replica> Node::ReplaceCopy(std::unique_ptr<Replica> next) {
   if (replica_->whole) former_format_ = replica_->format;
-  local_ = std::make_unique<LocalLog>(context_, *next);
+  local_ = std::make_unique<LocalLog>(context_.log, *next);
   return std::exchange(replica_, std::move(next));
 }
 
@@ -138,7 +138,7 @@ void Node::ShedExcessCopies() {
     } else {
       std::vector<Spooler::Ended> one;
       one.push_back({.copy = std::move(copy), .provisional = true});
-      spooler_.Keep(std::move(one), context_.first_segment, Spooler::Source::kMemory);
+      spooler_.Keep(std::move(one), context_.log.first_segment, Spooler::Source::kMemory);
     }
   }
 }
@@ -178,7 +178,8 @@ void Node::SpoolCopies(pair::LineageEnd end) {
       each.copy->mailboxes.SettleCommits(*index);
   }
   HITLESS_RULE(EveryCopyIsSpooled, ended.size() == held);
-  spooler_.Keep(std::move(ended), context_.next_segment, recovered ? Spooler::Source::kWal : Spooler::Source::kMemory);
+  spooler_.Keep(std::move(ended), context_.log.next_segment,
+                recovered ? Spooler::Source::kWal : Spooler::Source::kMemory);
 }
 
 void Node::DiscardState() {

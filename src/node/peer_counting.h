@@ -2,7 +2,7 @@
 
 #include "base/assert.h"
 #include "base/time.h"
-#include "node/log.h"
+#include "log/log.h"
 
 namespace hitless::node {
 

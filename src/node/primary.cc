@@ -58,9 +58,9 @@ Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
   if (resumes) local_.Resume();
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
   if (legacy.session && term_.standby) {
-    mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
+    mate_.emplace(context_.log, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   }
-  durability_.Begin(legacy);
+  durability_.Begin(legacy.unreplicated);
   const bool takes_over = term_.reason == pair::Reason::kTakeover;
   if (takes_over) predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
   if (takes_over || resumes) {
@@ -135,7 +135,7 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
   } else if (!hello.empty || rules().Dismisses(hello.follower)) {
     return Dismiss(id, "The primary has gone on without this node.");
   } else if (rules().accepts_follower()) {
-    mate_.emplace(context_, log_, hello.follower, offered, /*in_sync=*/false);
+    mate_.emplace(context_.log, log_, hello.follower, offered, /*in_sync=*/false);
     durability_.OnNewMate();
   } else {
     return context_.link.Close(id);  // It will dial again, by when its predecessor may be out of the record.

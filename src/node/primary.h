@@ -2,10 +2,11 @@
 
 #include "base/promise.h"
 #include "flow/overload_log.h"
+#include "log/durability.h"
 #include "mailbox/server.h"
-#include "node/durability.h"
 #include "node/ingress.h"
 #include "node/shards.h"
+#include "node/standby.h"
 #include "replication/barrier.h"
 #include "replication/catch_up_pace.h"
 
@@ -107,7 +108,7 @@ class Primary final : public Work, private sctp::PacketSink {
   Log& log_ = local_.log();
   std::optional<MateFeed> mate_;
   replication::LogIndex released_;
-  Durability durability_{context_, term_, local_, mate_, released_};
+  Durability durability_{context_.log, term_, local_, mate_, released_};
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::CatchUpPace catch_up_;

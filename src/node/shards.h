@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "log/log.h"
 #include "node/context.h"
-#include "node/log.h"
 #include "replication/output_gate.h"
 #include "sctp/shards/shard_host.h"
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "node/wal.h"
+#include "log/wal.h"
 
 namespace hitless::node {
 namespace {
@@ -24,7 +24,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
   last_ = last_.next();
   Consignment& consignment = unsafe_[last_];
   consignment.source = source;
-  consignment.first_segment = std::exchange(context_.first_segment, end_of_wal);
+  consignment.first_segment = std::exchange(context_.log.first_segment, end_of_wal);
   consignment.end_segment = end_of_wal;
   spool::Keep order{.number = last_, .first_id = {context_.environment.Next()}, .frees_wal = source == Source::kWal};
   for (Ended& ended : copies) {
@@ -64,7 +64,7 @@ void Spooler::OnReport(const spool::Report& report) {
   std::ranges::copy_if(report.spools, std::back_inserter(last_report_.spools), std::not_fn(&spool::Status::is_empty));
   for (const auto& [number, permit] : report.safe) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
-    Wal::Remove(context_, safe.first_segment, safe.end_segment, permit);
+    Wal::Remove(context_.log, safe.first_segment, safe.end_segment, permit);
   }
   if (unsafe_.empty()) return largest_sizes_.clear();
   for (const spool::Status& spool : last_report_.spools) {
@@ -111,7 +111,7 @@ void Spooler::OnWholeCopy(const Lineage& lineage) {
 void Spooler::EndTurn(const Circumstances& circumstances) {
   // Whoever else removes segments begins at `first_segment`.
   for (const auto& [number, consignment] : unsafe_) {
-    HITLESS_RULE(WalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
+    HITLESS_RULE(WalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.log.first_segment);
   }
   InspectIfDue();
   const Replica& replica = circumstances.replica;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "log/replica.h"
 #include "node/context.h"
-#include "node/replica.h"
 #include "spool/coordinator.h"
 
 namespace hitless::node {

@@ -1,13 +1,13 @@
 #pragma once
 
+#include "log/follower_disk.h"
+#include "log/inventory.h"
+#include "log/replica.h"
 #include "node/context.h"
 #include "node/fair_queue.h"
-#include "node/follower_disk.h"
-#include "node/inventory.h"
 #include "node/last_batches.h"
 #include "node/overhearing.h"
 #include "node/relay_fork.h"
-#include "node/replica.h"
 #include "node/work.h"
 
 namespace hitless::node {
@@ -118,7 +118,7 @@ class Standby final : public Work {
   bool dismissed_ = false;
   bool handed_over_ = false;
   std::optional<Unreplicated> unreplicated_;
-  FollowerDisk disk_{context_, local_};
+  FollowerDisk disk_{context_.log, local_};
 
   EarlierCopies earlier_;
   Inventory inventory_{earlier_};

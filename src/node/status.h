@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "health/verdict.h"
+#include "log/wal_state.h"
 #include "mailbox/status.h"
 #include "pair/config.h"
 #include "pair/heartbeat.h"
@@ -12,8 +14,7 @@
 namespace hitless::node {
 
 using Role = pair::Role;
-
-enum class WalState { kOff, kFilling, kComplete, kFailed };
+using log::WalState;
 
 // A sender that causes more than its share of work.
 struct Offender {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/link.h"
+#include "log/link.h"
 #include "node/packet_queue.h"
 #include "node/status.h"
 #include "pair/progress.h"

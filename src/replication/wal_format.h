@@ -53,7 +53,7 @@ struct WalBatch {
   LogIndex index;
   bool relied_on = false;  // Output may have relied on this batch, even if no snapshot before it is whole.
 
-  // For a reader that has lost the header, or other batches: see node/signposts.h. Version 2.0.0 has neither.
+  // For a reader that has lost the header, or other batches: see log/signposts.h. Version 2.0.0 has neither.
   Lineage lineage;
   ByteView signposts;
   uint64_t mates_disk_size = UINT64_MAX;  // as last heard: see node::DiskBudget

@@ -15,8 +15,8 @@
 #include <random>
 
 #include "host/wal/plain_segment.h"
+#include "log/recovery.h"
 #include "loopback_pair.h"
-#include "node/recovery.h"
 
 // Runs in place of each sync. The sync fails if this returns false.
 static std::atomic<bool (*)(int file)> on_sync = nullptr;
@@ -270,7 +270,7 @@ TEST_F(WalTest, ExistingSegmentIsNeverOverwritten) {
 
 TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
   const auto is_sound = [&] {
-    node::Recovery recovery(log_);
+    log::Recovery recovery(log_);
     Wal wal(folder_.path(), log_, {});
     EXPECT_TRUE(wal.Recover([&](SegmentNumbers numbers, ByteView piece) { recovery.Read(numbers.segment, piece); },
                             [&](bool has_end, auto) { recovery.OnUnreadable(has_end); })
@@ -279,7 +279,7 @@ TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
   };
   Bytes facts, segment;
   AppendRecord(facts, sctp::Founded{.next_id = {1}});
-  AppendRecord(facts, node::SnapshotEnded{});
+  AppendRecord(facts, log::SnapshotEnded{});
   replication::AppendEntry(segment, 1, replication::SegmentHeader{});
   replication::AppendEntry(segment, 1, replication::WalBatch{.position = {1}, .facts = facts});
   Live([&](Wal& wal) { wal.Append(1, {segment}, 1); });
@@ -436,7 +436,7 @@ TEST_F(WalTest, LineageThatWasWrittenAfterARollbackIsTheOneToResume) {
   const auto segment_of = [](uint64_t number, Epoch epoch) {
     Bytes facts, segment;
     AppendRecord(facts, sctp::Founded{.next_id = {1}});
-    AppendRecord(facts, node::SnapshotEnded{});
+    AppendRecord(facts, log::SnapshotEnded{});
     replication::AppendEntry(segment, number, replication::SegmentHeader{.name = {epoch.value, {7, epoch}, epoch}});
     replication::AppendEntry(segment, number, replication::WalBatch{.position = {1}, .facts = facts});
     return segment;
@@ -446,13 +446,13 @@ TEST_F(WalTest, LineageThatWasWrittenAfterARollbackIsTheOneToResume) {
   WritePlain(1, std::string(later.begin(), later.end()));
 
   for (const uint64_t next : {4, 5}) {  // before the adoption, and after it
-    node::Recovery recovery(log_);
+    log::Recovery recovery(log_);
     Wal wal(folder_.path(), log_, {.synced = [](auto) {}});
     const auto take = [&](SegmentNumbers numbers, ByteView piece) {
       recovery.Read(numbers.segment, piece, numbers.written_as);
     };
     ASSERT_TRUE(wal.Recover(take, [](auto...) {}).ok());
-    const std::vector<node::Recovery::Found> found = recovery.Finish();
+    const std::vector<log::Recovery::Found> found = recovery.Finish();
     ASSERT_EQ(found.size(), 2);
     EXPECT_EQ(found.back().remains.epoch, Epoch{5});
     EXPECT_TRUE(found.back().remains.sound);
@@ -577,11 +577,11 @@ TEST_F(WalTest, ThatHasLostEveryFileStillNamesItsLineage) {
   const Lineage lineage{7, {3}, {11, 12}};
   Live([&](Wal& wal) { wal.Append(4, {.head = Bytes(10, 1), .name = {1, lineage, {5}}}, 1); });
   std::filesystem::remove(FileOf(4));
-  node::Recovery recovery(log_, {"echo"});
+  log::Recovery recovery(log_, {"echo"});
   const auto take = [&](SegmentNumbers numbers, ByteView piece) { recovery.Read(numbers.segment, piece); };
-  const auto on_unreadable = std::bind_front(&node::Recovery::OnUnreadable, &recovery);
+  const auto on_unreadable = std::bind_front(&log::Recovery::OnUnreadable, &recovery);
   ASSERT_TRUE(Wal(folder_.path(), log_, {}).Recover(take, on_unreadable).ok());
-  const std::vector<node::Recovery::Found> found = recovery.Finish();
+  const std::vector<log::Recovery::Found> found = recovery.Finish();
   ASSERT_EQ(found.size(), 1U);
   EXPECT_TRUE(found[0].damaged);
   ASSERT_EQ(found[0].salvaged.size(), 1U);

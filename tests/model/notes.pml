@@ -1,4 +1,4 @@
-/* A log that the machines' notes prove to be the latest: pair/revealed.h and node/note_keeper.h.
+/* A log that the machines' notes prove to be the latest: pair/revealed.h and log/note_keeper.h.
 
    Output needs both memories and one disk. Checked: whoever becomes primary has all that was ever revealed, and some
    disk has it, unless one was harmed or the disks were waived. The link, the lease and the swaps are atomic here,

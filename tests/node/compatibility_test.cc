@@ -5,12 +5,12 @@
 
 #include <map>
 
+#include "log/link.h"
 #include "mailbox/facts.h"
 #include "mailbox/protocol.h"
-#include "node/link.h"
 #include "sctp/state/facts.h"
 
-namespace hitless::node {
+namespace hitless::log {
 namespace {
 
 using LeastSizes = std::map<int, size_t>;  // by type
@@ -89,4 +89,4 @@ TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
 }
 
 }  // namespace
-}  // namespace hitless::node
+}  // namespace hitless::log

@@ -1,8 +1,8 @@
 // A single gateway starts on a WAL with a bad block that no parity has restored. What does it hand to the spool?
 #include "damaged_wal.h"
 
-#include "node/follower.h"
-#include "node/salvage.h"
+#include "log/follower.h"
+#include "log/salvage.h"
 #include "spool/reading.h"
 #include "world/spool_folder.h"
 

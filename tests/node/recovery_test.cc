@@ -1,4 +1,4 @@
-#include "node/recovery.h"
+#include "log/recovery.h"
 
 #include <gtest/gtest.h>
 

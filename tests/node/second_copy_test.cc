@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "node/recovery.h"
+#include "log/recovery.h"
 #include "small_pair.h"
 
 namespace hitless::node {

@@ -49,18 +49,23 @@ class Machine final : node::Environment {
     Wire to_peers;
   };
 
+  static node::Config ConfigOf(Side side, unsigned shards) {
+    node::Config config;
+    config.pair = {.side = side, .wal_always = true};
+    config.sctp = {.side = side,
+                   .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
+                   .listeners = {{.port = kServicePort, .application = "bench"}}};
+    config.shards = shards;
+    config.always_forks = true;
+    config.pair_name = "bench";
+    return config;
+  }
+
   Machine(Side side, const char* name, Surroundings& surroundings)
       : side_(side),
         surroundings_(surroundings),
         generator_(Index(side)),
-        node_({.pair = {.side = side, .wal_always = true},
-               .sctp = {.side = side,
-                        .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
-                        .listeners = {{.port = kServicePort, .application = "bench"}}},
-               .shards = surroundings.shards,
-               .always_forks = true,
-               .pair_name = "bench"},
-              *this, surroundings.now) {
+        node_(ConfigOf(side, surroundings.shards), *this, surroundings.now) {
     surroundings.machines[Index(side)] = this;
     pthread_setname_np(thread_.native_handle(), name);
   }

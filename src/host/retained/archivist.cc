@@ -4,7 +4,7 @@
 
 #include "host/system/clock.h"
 #include "host/system/secure_random.h"
-#include "node/replica.h"
+#include "log/replica.h"
 
 namespace hitless::host {
 namespace {
@@ -65,7 +65,7 @@ void Archivist::Step(Instant now, node::Node& node, const Config& config) {
   node.SetUnsavedReads((is_open_ ? has_files_.load() : is_retaining_) && all_shared_at_.load() <= doubted_at_);
   if (now < step_at_ || node.stopping()) return;
   step_at_ = now + kArchiveStep;
-  const node::Replica& copy = *node.copies().front();
+  const log::Replica& copy = *node.copies().front();
   is_retaining_ = !RetainedReads::ApplicationsIn(copy.mailboxes).empty();
   Sight sight{config.accepted_keys(), {}, config.node.wal_slack};
 

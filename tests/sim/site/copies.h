@@ -1,7 +1,7 @@
 #pragma once
 
 #include "check/ledger.h"
-#include "node/replica.h"
+#include "log/replica.h"
 #include "site/machine.h"
 #include "spool/extract.h"
 
@@ -41,7 +41,7 @@ class Copies {
   };
 
   void CheckSecondCopy(uint32_t letter);
-  void CheckDeposed(const Gateway& gateway, const node::Replica& copy);
+  void CheckDeposed(const Gateway& gateway, const log::Replica& copy);
   Custody::Holdings Audit(Machine& machine);
   Custody::Holdings Survey(Machine& machine);
   Custody::Holdings SurveyStaying(Disk& disk) const;

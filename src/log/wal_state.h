@@ -1,0 +1,7 @@
+#pragma once
+
+namespace hitless::log {
+
+enum class WalState { kOff, kFilling, kComplete, kFailed };
+
+}  // namespace hitless::log

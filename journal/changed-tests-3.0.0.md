@@ -145,6 +145,7 @@ Nobody else has checked these yet.
   It is stricter in two: no committed notice comes back to any writer, and no committed message comes ahead of a `Lost`, unless a disk was harmed or a machine given up.
 - `check.cc` is **weaker** in one: an unaccepted send may die with its process if its `Down` had said `sends_may_be_missing`. `test_planted_errors.py` has both sides.
 - `*WhileTheOldPrimaryIsAway` is no longer an expected failure. It waits 1.2 s where it waited 0.3 s, and goes on until the spool is read.
+- The simulator lets a twin be told of a spool, if that is its library's own. Its hosts now receive for 50 ms at an address that they have given up, [as real ones do](must-holds-3.0.0.md#the-nats-control-was-the-simulators-fault).
 - The drill and `spared_fleet.py` drop the address from the record's `held_by`. `TheLargestRecordFits` has the longer names.
 
 ## One builder of sites

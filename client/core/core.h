@@ -60,6 +60,7 @@ class Core {
   Status ReleaseSpool() { return spools_.Release(current_.get()); }
   Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the primary has decided it
   bool spool_is_last_state() const { return spools_.exact(); }      // though Spooled says so only to the last owner
+  bool spool_is_own() const { return spools_.is_own(); }
   Lineage lineage() const { return current_ ? current_->lineage() : Lineage{}; }  // that it owns, or bids for
   bool spool_readable() const { return spools_.readable(); }
   size_t earlier_sends() const { return earlier_.sends().size(); }

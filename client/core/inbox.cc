@@ -74,15 +74,17 @@ std::vector<Inbox::Entry> Inbox::TakeBack(Condition condition) {
   absl::flat_hash_set<Association> lack_messages;
   absl::flat_hash_set<Association> lack_notices;
   for (Entry& entry : entries_) {
-    if (auto* const down = std::get_if<Down>(&entry.event.what)) {
-      down->inbound_may_be_missing |= lack_messages.contains(down->association);
-      down->sends_may_be_missing |= lack_notices.contains(down->association);
-    } else if (condition(entry)) {
-      (entry.event.As<Message>() != nullptr ? lack_messages : lack_notices).insert(entry.event.association());
-      taken.push_back(std::exchange(entry, {}));
-    }
+    if (!condition(entry)) continue;
+    (entry.event.As<Message>() != nullptr ? lack_messages : lack_notices).insert(entry.event.association());
+    taken.push_back(std::exchange(entry, {}));
   }
   entries_.EraseIf([](const Entry& entry) { return entry.place == Place{}; });
+  for (Entry& entry : entries_) {  // A gateway's Down stands ahead of the library's own notices.
+    auto* const down = std::get_if<Down>(&entry.event.what);
+    if (down == nullptr) continue;
+    down->inbound_may_be_missing |= lack_messages.contains(down->association);
+    down->sends_may_be_missing |= lack_notices.contains(down->association);
+  }
   return taken;
 }
 

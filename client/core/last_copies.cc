@@ -34,6 +34,9 @@ class LastCopies::Finding {
  public:
   Finding(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance)
       : is_final_(answer.is_final) {
+    for (const mailbox::ReleasedNames& names : answer.released) {
+      if (names.lineage == lineage) released_.AddAll(names);
+    }
     for (const mailbox::KeptLineage& kept : answer.lineages) {
       if (kept.lineage != lineage) continue;
       through_ = std::max(through_, kept.through);
@@ -51,7 +54,15 @@ class LastCopies::Finding {
   bool Accounts(const Inbox::Entry& entry) const {
     return entry.event.sequence != 0 ? entry.event.sequence <= through_.value : entry.number <= last_request_.value;
   }
-  // Messages go to the spool all or none. To leave it only the earlier ones would put their streams out of order.
+  // Another instance has had it, or will have.
+  bool HasPassedOn(const Inbox::Entry& entry) const {
+    const Message* const message = entry.event.As<Message>();
+    if (has_passed_on_ && Accounts(entry)) return true;
+    return message != nullptr &&
+           released_.HasMessage(uint64_t{message->name.local_tag} << 32 | message->name.peer_tag, {message->name.tsn});
+  }
+  // The other messages go to the spool all or none. To leave it only the earlier ones would put their streams out of
+  // order.
   bool IsLackingMessage(const Inbox::Entry& entry) const { return IsMessage(entry) && !Accounts(entry); }
 
  private:
@@ -59,6 +70,7 @@ class LastCopies::Finding {
   bool has_passed_on_ = false;
   DeliveryNumber through_;
   RequestNumber last_request_;
+  mailbox::ReleasedNames released_;
 };
 
 void LastCopies::OnLoss(bool was_confirmed) {
@@ -84,7 +96,11 @@ void LastCopies::Flush(Instant now, Link* primary) {
   ask_at_ = now + kBetweenQuestions;
   if (holds_loss) patient_until_ = std::min(patient_until_, now + kPatienceForSeal);
   is_patient_ = now < patient_until_ && primary->role().spool_waits.empty();
-  const frame::AskKept question{++questions_};
+  frame::AskKept question{++questions_};
+  for (auto loss = WaitingLosses(); loss != losses_.end(); ++loss) question.in_doubt.push_back(loss->lineage);
+  for (const Batch& batch : batches_) {
+    if (!batch.is_shared) question.in_doubt.push_back(batch.lineage);
+  }
   if (primary->role().revision < frame::AskKept::kRevision)
     return OnAnswer({.number = question.number, .is_final = true});
   AppendRecord(primary->output(), question);
@@ -96,7 +112,7 @@ void LastCopies::OnAnswer(const frame::Kept& answer) {
   std::erase_if(batches_, [&](Batch& batch) { return Decide(batch, answer); });
   if (!are_held()) return;
   bool is_decided = true;
-  for (auto loss = losses_.end() - static_cast<ptrdiff_t>(inbox_.losses_waiting()); loss != losses_.end(); ++loss)
+  for (auto loss = WaitingLosses(); loss != losses_.end(); ++loss)
     is_decided = DecideInPlace(*loss, answer) && is_decided;
   if (!is_decided) return;
   inbox_.FlagLostMessages();
@@ -114,12 +130,9 @@ LastCopies::Finding LastCopies::Find(const frame::Kept& answer, const Lineage& l
 
 bool LastCopies::DecideInPlace(const LostOwnership& loss, const frame::Kept& answer) {
   const Finding finding = Find(answer, loss.lineage, loss.tenure.instance);
+  inbox_.TakeBackLost(loss.lineage, [&](const Inbox::Entry& entry) { return finding.HasPassedOn(entry); });
   if (!inbox_.HasLost(loss.lineage, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))
     inbox_.TakeBackLost(loss.lineage, IsMessage);
-  if (finding.has_passed_on()) {
-    inbox_.TakeBackLost(loss.lineage,
-                        [&](const Inbox::Entry& entry) { return !IsMessage(entry) && finding.Accounts(entry); });
-  }
   if (finding.is_final() || !inbox_.HasLost(loss.lineage, IsAny)) return true;
   if (is_patient_) return false;
   batches_.push_back({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, IsAny),
@@ -130,10 +143,12 @@ bool LastCopies::DecideInPlace(const LostOwnership& loss, const frame::Kept& ans
 bool LastCopies::Decide(Batch& batch, const frame::Kept& answer) {
   const Finding finding = Find(answer, batch.lineage, batch.instance);
   if (!finding.is_final()) return false;
+  std::erase_if(batch.entries, [&](const Inbox::Entry& entry) {
+    return finding.HasPassedOn(entry) || (batch.is_shared && finding.Accounts(entry));
+  });
   for (Inbox::Entry& entry : batch.entries) {
-    auto* const notice = std::get_if<SendFailed>(&entry.event.what);
-    const bool is_left = (batch.is_shared || finding.has_passed_on()) && finding.Accounts(entry);
-    if (notice != nullptr && !is_left) inbox_.ReturnInDoubt(batch.lineage, std::move(*notice));
+    if (auto* const notice = std::get_if<SendFailed>(&entry.event.what))
+      inbox_.ReturnInDoubt(batch.lineage, std::move(*notice));
   }
   std::erase_if(batch.entries, std::not_fn(IsMessage));
   if (std::ranges::any_of(batch.entries, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))

@@ -54,6 +54,7 @@ class LastCopies {
   class Finding;
 
   void Doubt();
+  auto WaitingLosses() const { return losses_.cend() - static_cast<ptrdiff_t>(inbox_.losses_waiting()); }
   Finding Find(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance);
   // Each returns false if it must wait for a later answer.
   bool DecideInPlace(const LostOwnership& loss, const frame::Kept& answer);

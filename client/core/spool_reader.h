@@ -44,6 +44,7 @@ class SpoolReader {
   // `owner` is null only if the application has never owned a mailbox.
   Status Release(const Session* owner);
   bool is_being_read() const { return pass_.wanted && pass_.ending != Ending::kReleased; }
+  bool is_own() const { return pass_.is_own; }
   bool exact() const { return pass_.exact; }  // as far as the gateways know, whoever reads it
   Status release_status() const { return releases_.empty() ? outcome_ : Status::kTimedOut; }
 
@@ -110,7 +111,7 @@ class SpoolReader {
   void OnOutcome(bool holds);
   void FlushRelease(Link* link, const Session& session);
   void FlushPass(Instant now, Link* link, Session& owner);
-  void OpenOwn();
+  void FlushOwn(Instant now, const Session& session);
   void Announce(const Session& owner);
   void Close();
   bool wants_blocks() const;
@@ -131,6 +132,7 @@ class SpoolReader {
   bool is_held_ = false;
   uint32_t readings_ = 0;
   Instant rest_until_ = kLongAgo;
+  Instant twin_since_ = kNever;  // with a spool of its own
 
   std::deque<PendingRelease> releases_;  // Only the first is asked.
   uint64_t last_release_ = 0;

@@ -251,8 +251,9 @@ struct AskCommits {
 struct AskKept {
   static constexpr uint8_t kType = 19;
   static constexpr uint8_t kRevision = 3;
-  uint32_t number = 0;  // the library's own count
-  static void Fields(auto& self, auto&& visit) { visit(self.number); }
+  uint32_t number = 0;            // the library's own count
+  std::vector<Lineage> in_doubt;  // of which it has something left; only the first Seals::kLatest count
+  static void Fields(auto& self, auto&& visit) { visit(self.number, Appended(self.in_doubt)); }
 };
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool, AskKept>;
@@ -504,8 +505,11 @@ struct Kept {
   static constexpr uint8_t kType = 64;
   uint32_t number = 0;
   std::vector<KeptLineage> lineages;
-  bool is_final = false;  // This is the primary, and every ended lineage that it knows of is sealed.
-  static void Fields(auto& self, auto&& visit) { visit(self.number, self.lineages, self.is_final); }
+  bool is_final = false;                // This is the primary, and every ended lineage that it knows of is sealed.
+  std::vector<ReleasedNames> released;  // the messages of those in doubt, up to kMostRanges in all
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.number, self.lineages, self.is_final, Appended(self.released));
+  }
 };
 
 // Every successor will say the same.

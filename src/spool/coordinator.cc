@@ -191,6 +191,15 @@ bool Coordinator::Advance(Asked& asked, const frame::AskKept& question, const Si
     kept.lineages.push_back({seal.lineage, share->offered, share->owners, /*is_sealed=*/true,
                              /*was_read=*/!share->is_empty && (seal.is_released || has_releases)});
   }
+  size_t ranges = 0;
+  for (const Lineage& lineage :
+       std::span(question.in_doubt).first(std::min(question.in_doubt.size(), seals_.kLatest))) {
+    if (situation.store == nullptr) break;
+    for (const auto& names : situation.store->releases().Of(asked.application, lineage)) {
+      if (!names->messages.empty() && (ranges += names->messages.size()) <= names->kMostRanges)
+        kept.released.push_back({lineage, names->messages});
+    }
+  }
   for (const auto& [application, lineage] : unsealed_) {
     if (application == asked.application) kept.lineages.push_back(lineage);
   }

@@ -171,6 +171,16 @@ TEST_F(SilentOwner, GetsItsSendsBackOnceTheSealShowsNoLaterOwner) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
 }
 
+TEST_F(SilentOwner, IsWarnedOfThemByAGatewaysDownToo) {
+  a().End(id);
+  Run();
+  owner.Receive(2);  // The message, and the gateway's notice of the earlier send.
+  machines[0].silent = true;
+  ASSERT_EQ(owner.Commit({{id, "too late"}}, ""), Status::kOk);
+  WakeWithoutTheOldPrimary();
+  EXPECT_THAT(owner.Drain(), Contains(::testing::AllOf(StartsWith("down"), HasSubstr("sends?"))));
+}
+
 TEST_F(SilentOwner, GetsThemInABatchOfTheirOwn) {
   WakeWithoutTheOldPrimary();
   owner.Drain();
@@ -194,6 +204,17 @@ TEST_F(SilentOwner, GetsTheLastCopiesAsASpoolIfTheSealLacksThem) {
   EXPECT_THAT(owner.Drain(), IsEmpty());
 }
 
+TEST_F(SilentOwner, IsToldOfThatSpoolOnlyAfterResumed) {
+  WakeWithoutTheOldPrimary();
+  ASSERT_THAT(owner.Receive(2), ElementsAre("lost", StartsWith("down")));
+  EndTheWait();
+  EXPECT_THAT(owner.Receive(1), ElementsAre("unknown accepted (seen?)"));
+  Run();
+  EXPECT_THAT(owner.Receive(), ElementsAre("resumed ''"));
+  Run();
+  EXPECT_THAT(owner.Receive(), ElementsAre(StartsWith("spooled")));
+}
+
 // The older copy that is sealed has the first of them too.
 TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
   const Bytes older = a().replica->log;
@@ -207,7 +228,7 @@ TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
   owner.Drain();
   EndTheWait(older);
   owner.Drain();
-  Run();
+  Run(600ms);
   EXPECT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
   EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
   Release();
@@ -215,6 +236,23 @@ TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
   application = &twin;
   twin.Drain();
   EXPECT_THAT(Read(), IsEmpty());
+}
+
+// The older copy that is sealed has offered "one", holds "two", and lacks "three".
+TEST_F(SilentOwner, GetsNoLastCopyThatItsTwinHasReleasedFromAnOlderOne) {
+  const Bytes older = Strand({"two"});
+  a().replica->Arrive(id, "three");
+  Run();
+  PauseOverTheLineagesEnd();
+  application = &StartOwner({.auto_commit = false});
+  SpoolOnPrimary(older, /*exact=*/false);
+  Run(2s);
+  application->Drain();
+  ASSERT_THAT(Read(), ElementsAre("up 1", "one", "two", "unknown accepted"));
+  Release();
+  Wake();
+  Run(300ms);
+  EXPECT_THAT(owner.Receive(), ElementsAre("three (seen?)"));
 }
 
 TEST_F(SilentOwner, KeepsTheOrderOfItsNoticesIfTheSealComesSoon) {

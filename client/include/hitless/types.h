@@ -327,7 +327,8 @@ struct Deposed {};
 // that no Commit covered come again from the spool. Lost is never in one batch with the messages before it.
 // A worker that is between two generations gets it after its Deposed, and then nothing more.
 // Relayed sends, and those from before a Deposed, come with the spool. If that lacks one, it comes when that is clear.
-// So does any other while the spool waits for a machine. Its Down then says that sends may be missing.
+// So does any other while the spool waits for a machine. Its Down then says that sends may be missing,
+// unless you had received that before.
 // With twins or workers only an accepted commit is sure: another instance may have taken over unheard of, and have the
 // same.
 struct Lost {};

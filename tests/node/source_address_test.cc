@@ -18,6 +18,7 @@ class SourceOfData : public testing::Test {
     site_ = std::make_unique<ProbedPair>(1, adoption);
     site_->pair.on_packet = [this, answer = site_->pair.on_packet](Side from, const sim::Packet& packet) {
       if (packet.Has(sim::ChunkType::kData)) sources_.push_back(site_->pair.last_source);
+      if (packet.Has(sim::ChunkType::kData)) senders_.push_back(from);
       answer(from, packet);
     };
   }
@@ -32,6 +33,7 @@ class SourceOfData : public testing::Test {
 
   std::unique_ptr<ProbedPair> site_;
   std::vector<IpAddress> sources_;
+  std::vector<Side> senders_;
 };
 
 TEST_F(SourceOfData, StaysThroughASwitchoverWhereAddressesMove) {
@@ -46,6 +48,20 @@ TEST_F(SourceOfData, StaysThroughASwitchoverWhereAddressesMove) {
       EXPECT_EQ(sources_.at(0), adoption ? kAddressOfA : kAddressOfB);
     }
   }
+}
+
+TEST_F(SourceOfData, StaysUnderAHeavyLoadThoughNothingCrossesTheLink) {
+  Form(/*adoption=*/true);
+  site_->pair.forks = true;
+  site_->pair.Kill(Side::kB);
+  site_->pair.Start(Side::kB);
+  site_->Run(3s);
+  ASSERT_EQ(site_->pair.Switchover(Side::kA), std::nullopt);
+  ASSERT_TRUE(site_->Ever([&] { return site_->pair.node(Side::kB).role() == Role::kPrimary; }, 1s));
+  site_->Run(2s);
+  Send();
+  EXPECT_EQ(sources_.at(0), kAddressOfA);
+  EXPECT_EQ(senders_.at(0), Side::kB);
 }
 
 TEST_F(SourceOfData, StaysThroughATakeover) {

@@ -52,6 +52,14 @@ std::span<uint8_t> AllocateBlock(size_t size, std::shared_ptr<const void>& block
 
 }  // namespace
 
+std::span<uint8_t> SharedBytes::Borrow(size_t size, std::shared_ptr<const void>& block) {
+  if (size < kSharedBlockSize / 4 || size > kSharedBlockSize) return AllocateBlock(size, block);
+  auto common = std::allocate_shared<CommonBlock>(Recycler<CommonBlock>());
+  const std::span<uint8_t> room = std::span(common->bytes).first(size);
+  block = std::move(common);
+  return room;
+}
+
 uint8_t* SharedBytes::AddPiece(size_t size) {
   if (size == 0) return room_.data();
   size_ += size;
@@ -63,9 +71,7 @@ uint8_t* SharedBytes::AddPiece(size_t size) {
     return own.data();
   }
   if (size > room_.size()) {
-    auto fresh = std::allocate_shared<CommonBlock>(Recycler<CommonBlock>());
-    room_ = fresh->bytes;
-    block_ = std::move(fresh);
+    room_ = Borrow(kSharedBlockSize, block_);
     ClaimLines(0, kClaimedAhead);
   }
   piece = {block_, room_.first(size)};

@@ -21,6 +21,9 @@ class SharedBytes {
     ByteView bytes;
   };
 
+  // Room for bytes that are soon dropped, and not cleared. It may take a block of four times their size.
+  static std::span<uint8_t> Borrow(size_t size, std::shared_ptr<const void>& block);
+
   SharedBytes() = default;
   explicit SharedBytes(ByteView bytes) { Append(*this, bytes); }
   SharedBytes(const SharedBytes& other) : pieces_(other.pieces().begin(), other.pieces().end()), size_(other.size_) {}

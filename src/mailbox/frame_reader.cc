@@ -5,9 +5,6 @@
 namespace hitless::mailbox {
 namespace {
 
-// A vector that grew by copying them would leave their views behind.
-static_assert(std::is_nothrow_move_constructible_v<ReadFrame>);
-
 // The server checks its limits once for all sends that are gathered.
 constexpr size_t kMostGathered = 256;
 constexpr size_t kMostGatheredBytes = 32 * kKiB;
@@ -18,7 +15,7 @@ frame::Refusal WhyUnreadable(uint8_t type) {
   return {frame::Fault::kMalformed, fmt::format("a frame of type {} is unknown or short", type)};
 }
 
-std::shared_ptr<const SendList> ListOf(ByteBuffer bytes, std::vector<frame::Outgoing> sends) {
+std::shared_ptr<const SendList> ListOf(std::shared_ptr<const void> bytes, std::vector<frame::Outgoing> sends) {
   SendList list{std::move(bytes), std::move(sends)};
   list.ids.reserve(list.all.size());
   for (const frame::Outgoing& send : list.all) {
@@ -29,14 +26,15 @@ std::shared_ptr<const SendList> ListOf(ByteBuffer bytes, std::vector<frame::Outg
 }
 
 void DecodeInto(ReadFrame& read, const RawRecord& record) {
-  Append(read.fields, record.fields);
+  const std::span<uint8_t> fields = SharedBytes::Borrow(record.fields.size(), read.fields);
+  std::copy(record.fields.begin(), record.fields.end(), fields.begin());
   const auto keep = [&]<typename Frame>(Frame&& decoded) {
     if constexpr (std::is_base_of_v<frame::Commit, Frame>)
       read.sends = ListOf(std::move(read.fields), std::move(decoded.sends));
     read.content.emplace<frame::FromLibrary>(std::in_place_type<Frame>, std::forward<Frame>(decoded));
     return true;
   };
-  if (!VisitRecord<frame::FromLibrary>({record.type, read.fields}, keep)) read.content = WhyUnreadable(record.type);
+  if (!VisitRecord<frame::FromLibrary>({record.type, fields}, keep)) read.content = WhyUnreadable(record.type);
 }
 
 }  // namespace
@@ -66,11 +64,12 @@ void FrameReader::Gather(const frame::Send& send, std::vector<ReadFrame>& frames
 
 void FrameReader::EndGathering(std::vector<ReadFrame>& frames) {
   if (gathered_.empty()) return;
-  ByteBuffer bytes;
-  bytes.reserve(std::exchange(gathered_bytes_, 0));
+  std::shared_ptr<const void> bytes;
+  uint8_t* next = SharedBytes::Borrow(std::exchange(gathered_bytes_, 0), bytes).data();
   for (frame::Outgoing& send : gathered_) {
-    Append(bytes, send.payload);
-    send.payload = ByteView(bytes).last(send.payload.size());
+    uint8_t* const begin = next;
+    next = std::copy(send.payload.begin(), send.payload.end(), begin);
+    send.payload = {begin, next};
   }
   frames.push_back({end_, frame::Send{.number = first_gathered_}, ListOf(std::move(bytes), gathered_)});
   gathered_.clear();

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "base/record_stream.h"
+#include "base/shared_bytes.h"
 #include "mailbox/protocol.h"
 
 namespace hitless::mailbox {
 
 // The sends of one or more frames, as the loop and the shards want them. It never changes once it has been read.
 struct SendList {
-  ByteBuffer bytes;  // that the views of those frames point into
+  std::shared_ptr<const void> bytes;  // that the views of those frames point into
   std::vector<frame::Outgoing> all;
   std::vector<AssociationId> ids;  // of each of those
   bool are_sizes_valid = true;
@@ -21,7 +22,7 @@ struct ReadFrame {
   uint64_t end = 0;  // how many bytes of the connection it takes to have this frame
   std::variant<frame::FromLibrary, frame::Refusal> content;
   std::shared_ptr<const SendList> sends;
-  ByteBuffer fields;  // that the content's views point into, if it has no `sends`
+  std::shared_ptr<const void> fields;  // that the content's views point into, if it has no `sends`
 };
 
 // Does all the work on a connection's bytes that needs no state of the node, so that the host may do it on any thread.

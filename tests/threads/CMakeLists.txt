@@ -1,7 +1,8 @@
 # The gateway under ThreadSanitizer, in a drill, and the tests of the threads that only a heavy load brings out.
 #
 # To be built on two cores in time, it is not optimised, and only what runs on several threads is compiled again. The
-# rest is the loop's alone, and comes from the ordinary libraries.
+# rest is the loop's alone, and comes from the ordinary libraries. Whatever drops a reference that another thread shares
+# must be compiled again too, or the order that its count gives would go unseen.
 
 if(HITLESS_SANITIZE)  # The sanitizers do not mix.
   return()
@@ -9,7 +10,8 @@ endif()
 
 set(source ${PROJECT_SOURCE_DIR}/src)
 file(GLOB_RECURSE shared CONFIGURE_DEPENDS ${source}/base/*.cc ${source}/transport/*.cc ${source}/spool/*.cc
-     ${source}/host/*.cc ${source}/sctp/*.cc ${source}/mailbox/*.cc ${source}/node/*.cc)
+     ${source}/host/*.cc ${source}/sctp/*.cc ${source}/mailbox/*.cc ${source}/node/*.cc
+     ${source}/replication/*.cc ${source}/log/*.cc)
 list(FILTER shared EXCLUDE REGEX "/host/(config/|spare/|version\\.cc)")
 add_library(raced OBJECT ${shared})
 target_link_libraries(raced PUBLIC hitless_host PRIVATE $<TARGET_PROPERTY:hitless_host,LINK_LIBRARIES>)

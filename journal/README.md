@@ -207,6 +207,7 @@ These are in alphabetical order.
 - [one-pool](one-pool.md): One pool of threads for the shards, the packets and the streams.
 - [streams-thread](streams-thread.md): One thread for the busy connections, and a busy application that decodes for itself. **Partly replaced** by [one-pool](one-pool.md).
 - [copies-of-a-message](copies-of-a-message.md): What the streams' copies cost, and why TLS stays with libssl.
+- [rated-rounds](rated-rounds.md): How long a round should be at the rated load.
 - [idle-turns](idle-turns.md): A sign of life needs no turn.
 - [structure](structure.md): A type for each role, the models' rules as assertions, two clocks, and what the whole legal range of the timers broke.
 - [stuck-applications](stuck-applications.md): An application that hangs.

@@ -30,6 +30,23 @@ In percent of a core, from one profile each of `ten=400` on a shared Xeon. So 4 
 
 The second row was measured together with the last, so about 0.5 of its gain went again. The whole path now takes about 1.2 µs, of which AES-GCM has 0.3 and the kernel 0.45.
 
+An application's frames of 16 to 64 KiB now lie in common blocks too. jemalloc and page faults had 2% of a core for those, and the gain was not measured.
+
+With blocks that are used again, ThreadSanitizer reported a race between the WAL's thread and a block's next use. The last reference had been dropped by the feed, which was not instrumented, and now is.
+
+## The libraries
+
+An echo of 250 bytes over TLS with 4,000 in flight, with everything on four cores of a busy Xeon, one run each. Cells are thousands a second, and then µs of the application and of the primary for each echo.
+
+| | 2.0.1 | now |
+| --- | --- | --- |
+| C++ | 115; 2.9, 14.4 | 169; 1.9, 8.4 |
+| C | 129; 3.1, 13.4 | 153; 2.7, 9.0 |
+| Python | 74; 14.3, 16.3 | 150; 4.9, 8.3 |
+| `hitless exec`, without its program | 73; 8.1, 18.2 | 89; 8.2, 12.1 |
+
+With one message in flight each made 490 to 770 round trips a second, in both versions.
+
 ## The records and the cipher
 
 Records of our own were 200 lines on a boundary of security, for 0.12 µs. We had set the bar at 0.2. They would pass it only with a quicker cipher. These are nanoseconds for one record on a busy Xeon with VAES, one run each.

@@ -17,6 +17,7 @@ With 2,000 idle associations and 16 workers the primary took 11.9% of a core, in
 | sleeping and waking | 0.7 | 1.1 |
 
 Without the profiler it was 11.9 before and 11.3 after, and without workers 9.7 and 8.8. The first column had [records of our own](copies-of-a-message.md), which account for 0.7 in the fourth row.
+On an idle EPYC with whole-program optimisation it is now 8.3 with the workers and 7.0 without, in one run.
 
 A heartbeat still gets its turn at once if the fence would close within three intervals. So the lease's least margin is what it was at the worst phase of the two machines' heartbeats.
 

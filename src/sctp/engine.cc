@@ -224,7 +224,6 @@ std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limi
   std::vector<AssociationStatus> described;
   described.reserve(std::min(limit, table.size()));
   for (const Tcb* tcb = table.After(after); tcb && described.size() < limit; tcb = table.After(tcb->id)) {
-    if (const Tcb* const next = table.Find(tcb->id + 1)) PrefetchMembers(next, next + 1);
     if (const Association* const next = parts_->association_table.Find(tcb->id + 1)) PrefetchMembers(next, next + 1);
     const Association* const association = parts_->association_table.Find(tcb->id);
     const Paths paths = association ? association->paths() : Paths(parts_->context, *tcb);

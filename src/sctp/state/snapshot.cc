@@ -24,13 +24,6 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
                     fact);
 }
 
-// The walk comes to each association cold. Their ids mostly follow one another.
-void ExpectAheadOf(AssociationId id, const TcbTable& table) {
-  constexpr uint64_t kAhead = 4;
-  table.ExpectId(id + 2 * kAhead);
-  if (const Tcb* const tcb = table.Find(id + kAhead)) PrefetchMembers(tcb, tcb + 1);
-}
-
 }  // namespace
 
 Snapshot::Snapshot(const Store& store, Recorder& out, Reuser* reuser)
@@ -137,7 +130,6 @@ bool Snapshot::StepControl() {
     return false;
   }
   walked_ = tcb->id;
-  ExpectAheadOf(walked_, store_.table());
   if (restated_early_.contains(tcb->id)) return true;
   RestateImage(*tcb, own_, out_);
   Join(own_);

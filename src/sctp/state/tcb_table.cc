@@ -20,7 +20,11 @@ const Tcb* TcbTable::FindByFormerEndpoint(const PeerEndpoint& endpoint) const {
   return found ? *found : nullptr;
 }
 
+// A walk comes to each association cold. Their ids mostly follow one another.
 const Tcb* TcbTable::After(AssociationId id) const {
+  constexpr uint64_t kAhead = 4;
+  ExpectId(id + 2 * kAhead);
+  if (const Tcb* const ahead = Find(id + kAhead)) PrefetchMembers(ahead, ahead + 1);
   const auto next = ids_.upper_bound(id);
   return next == ids_.end() ? nullptr : Find(*next);
 }

@@ -5,7 +5,6 @@
 #include "node/config.h"
 #include "node/counters.h"
 #include "node/environment.h"
-#include "node/load_controller.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::node {

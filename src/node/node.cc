@@ -397,7 +397,7 @@ void Node::SpeakToMateAndArbiter() {
 
 bool Node::WantsInput() const { return pace().reads_input && work_->wants_packets(); }
 
-bool Node::WantsRequests() const { return pace().requests != Pace::Requests::kOneReadNowAndThen; }
+bool Node::WantsRequests() const { return pace().requests != flow::Pace::Requests::kOneReadNowAndThen; }
 
 std::optional<std::string> Node::Switchover(Instant now, bool force) {
   context_.watch.Advance(now);

@@ -176,7 +176,7 @@ Instant Primary::FlushEngine() {
   engine_->SetWastedMemory(context_.load.host().wasted_memory);
   engine_->SetAllowance(context_.load.allowance());
   engine_->SetDealing(shards_.ShouldFork());
-  const Pace& pace = context_.load.pace();
+  const flow::Pace& pace = context_.load.pace();
   dealt_request_bytes_ = 0;
   const bool is_long_shut = gate_.shut_for(context_.watch.now()) >= kLongShut;
   if (is_long_shut || !pace.runs_engine) engine_->Settle();

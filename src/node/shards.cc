@@ -7,7 +7,7 @@ Shards::Shards(Context& context, Log& log, replication::OutputGate& gate) : cont
 }
 
 bool Shards::ShouldFork() const {
-  const Pace& pace = context_.load.pace();
+  const flow::Pace& pace = context_.load.pace();
   return context_.config.always_forks || (pace.uses_threads && (pace.heavy || pace.offloads_receiving));
 }
 

@@ -98,7 +98,7 @@ TEST_F(ConnectionsTest, ApplicationThatYieldsIsReadOnceInATurnAndCountsAsBehind)
 
   const auto turn = [&](bool yield) {
     gateway.connections.SetPace(
-        {.requests = yield ? node::Pace::Requests::kOneReadInTurn : node::Pace::Requests::kAll});
+        {.requests = yield ? flow::Pace::Requests::kOneReadInTurn : flow::Pace::Requests::kAll});
     loop_.Wait(Now() + 1s, Urgency::kLoad);
     loop_.Dispatch(10s);
     return gateway.connections.Behind(Party::kApplication, Now() + 1ms);
@@ -198,7 +198,7 @@ TEST_F(ConnectionsTest, ApplicationIsHeldToItsRationAndLosesNothingThoughItWrite
     gateway.Flush(Party::kApplication);
     return gateway.received.size() == sends.size();
   }));
-  EXPECT_GE(Now() - written_at, 5 * node::Pace::kNowAndThen);
+  EXPECT_GE(Now() - written_at, 5 * flow::Pace::kNowAndThen);
   EXPECT_TRUE(std::ranges::equal(gateway.received, sends));
 }
 

@@ -225,7 +225,7 @@ class Machine final : node::Environment {
   std::mt19937_64 generator_;
   std::vector<std::function<void(Instant)>> news_;
   Bytes from_mate_;
-  node::HostLoad load_;
+  flow::HostLoad load_;
   std::optional<host::Pool> pool_;
   node::Node node_;
   bool stopping_ = false;

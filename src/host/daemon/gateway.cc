@@ -237,7 +237,7 @@ void Gateway::RepeatRouteTrials(Instant now) {
   kernel_->RepeatRouteTrials();
 }
 
-node::HostLoad Gateway::MeasureLoad(Instant now) {
+flow::HostLoad Gateway::MeasureLoad(Instant now) {
   return {.packets_received = peers_.packets_received(),
           .packets_sent = peers_.sender().packets_queued(),
           .unsent_packets = peers_.sender().backlog(),

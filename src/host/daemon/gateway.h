@@ -61,7 +61,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   bool WaitsForHungHelper(Instant now);
   void Note(node::Node::Input input);
   Instant RunNode(Instant now);
-  node::HostLoad MeasureLoad(Instant now);
+  flow::HostLoad MeasureLoad(Instant now);
   size_t MeasureWaste(Instant now);
   void FollowHost(Instant now);
   void OnSpoolReport(const spool::Report& report);

@@ -110,10 +110,10 @@ void PeerNetwork::ReceiveHandshakes(const PacketSource& source, PacketQueue queu
   const bool rationed = pace_.rations_handshakes;
   Instant& served_at = served_at_[static_cast<size_t>(queue)];
   const Instant now = Now();
-  if (rationed && now < served_at + node::Pace::kRationEvery) return;
+  if (rationed && now < served_at + flow::Pace::kRationEvery) return;
   served_at = now;
   if (with_errors) with_errors->ReceiveErrors(on_protocol_unreachable_);
-  const int share = inits ? node::TurnShares::kInits : node::TurnShares::kCookies;
+  const int share = inits ? flow::TurnShares::kInits : flow::TurnShares::kCookies;
   size_t count = 0;
   do {
     count = source.read(space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); });
@@ -166,7 +166,7 @@ void PeerNetwork::SendWithHeaders(const PeerSocket& socket, const sctp::Datagram
   }
 }
 
-void PeerNetwork::SetPace(const node::Pace& pace, bool heartbeats_may_wait) {
+void PeerNetwork::SetPace(const flow::Pace& pace, bool heartbeats_may_wait) {
   pace_ = pace;
   sender_.set_wait_for_company(pace.wait_for_company);
   sender_.set_in_gso_batches(pace.heavy);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "flow/pace.h"
 #include "host/config/config.h"
 #include "host/kernel/config.h"
 #include "host/loop/event_loop.h"
@@ -11,7 +12,6 @@
 #include "host/packets/peer_socket.h"
 #include "host/packets/uplink.h"
 #include "host/system/secure_random.h"
-#include "node/load_controller.h"
 
 namespace hitless::host {
 
@@ -30,7 +30,7 @@ class PeerNetwork {
   void Send(const sctp::Datagram& datagram, uint32_t mark);
   void SendAll(const sctp::SharedPackets& packets, uint32_t mark);  // None of these is for the mate.
   // Carries out its part of the pace, until the next call.
-  void SetPace(const node::Pace& pace, bool heartbeats_may_wait = false);
+  void SetPace(const flow::Pace& pace, bool heartbeats_may_wait = false);
   // Call it before each turn of the node.
   void PollHeartbeats();
   // Call it every turn.
@@ -77,7 +77,7 @@ class PeerNetwork {
   OmittedChecksums omitted_checksums_;
   std::vector<std::unique_ptr<Intake>> intakes_;
   std::vector<Intake*> heartbeat_intakes_;
-  node::Pace pace_;
+  flow::Pace pace_;
   std::deque<Watch> handshake_watches_;
   uint32_t last_fragmented_ = static_cast<uint32_t>(RandomNumber());  // its IP identification
   uint64_t marked_ = 0;                                               // so many packets had been queued

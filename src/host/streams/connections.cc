@@ -161,7 +161,7 @@ bool Connections::Reclaim(Connection& connection) {
 
 Instant Connections::TendReadAhead(Connection& connection) {
   connection.listed = true;
-  const Instant due = connection.read_at + node::Pace::kNowAndThen;
+  const Instant due = connection.read_at + flow::Pace::kNowAndThen;
   if (connection.party == Party::kApplication && !observer_.WantsRequests() && Now() < due) return due;
   connection.bell->Ring();
   return kNever;
@@ -254,7 +254,7 @@ void Connections::OnReady(ConnectionId id) {
   for (size_t taken = 0; Connection* connection = FindOpen(id);) {
     Stream& stream = *connection->stream;
     const bool held_back = connection->party == Party::kApplication && !observer_.WantsRequests();
-    if (held_back && Now() < connection->read_at + node::Pace::kNowAndThen) return;
+    if (held_back && Now() < connection->read_at + flow::Pace::kNowAndThen) return;
     if (held_back) connection->read_at = Now();
     if (!connection->loan && !stream.has_read_ahead() && stream.wants_input()) stream.ReadAhead(*scratch_, 0);
     const size_t size = ReadOnce(id, *connection, held_back ? request_ration_ : SIZE_MAX);
@@ -282,8 +282,8 @@ size_t Connections::ReadOnce(ConnectionId id, Connection& connection, size_t mos
 }
 
 bool Connections::MayReadOn(Party party) const {
-  if (party == Party::kMate) return loop_.has_time(node::TurnShares::kLink);
-  return !applications_yield_ && observer_.WantsRequests() && loop_.has_time(node::TurnShares::kRequests);
+  if (party == Party::kMate) return loop_.has_time(flow::TurnShares::kLink);
+  return !applications_yield_ && observer_.WantsRequests() && loop_.has_time(flow::TurnShares::kRequests);
 }
 
 void Connections::Drop(ConnectionId id, void (Observer::*tell)(Party, ConnectionId)) {

@@ -2,11 +2,11 @@
 
 #include <map>
 
+#include "flow/pace.h"
 #include "host/loop/queue_delay.h"
 #include "host/streams/acceptor.h"
 #include "host/streams/loan.h"
 #include "host/streams/throughput.h"
-#include "node/load_controller.h"
 
 namespace hitless::host {
 
@@ -55,8 +55,8 @@ class Connections {
   // How long that party's bytes wait for the loop.
   Duration Behind(Party party, Instant now) const;
   // Carries out its part of the pace, until the next call.
-  void SetPace(const node::Pace& pace) {
-    applications_yield_ = pace.requests != node::Pace::Requests::kAll;
+  void SetPace(const flow::Pace& pace) {
+    applications_yield_ = pace.requests != flow::Pace::Requests::kAll;
     request_ration_ = pace.request_ration;
     loop_is_busy_ = pace.heavy;
   }

@@ -162,7 +162,7 @@ void Gateway::WatchLineage() {
 }
 
 bool Gateway::Wants(Source source) const {
-  const bool held_back = !node_->WantsRequests() && run_.now() < requests_read_at_ + node::Pace::kNowAndThen;
+  const bool held_back = !node_->WantsRequests() && run_.now() < requests_read_at_ + flow::Pace::kNowAndThen;
   if (source == Source::kApplications && held_back) return false;
   const bool has_time = run_.now() >= machine_.processor.free_at();
   if (source == Source::kLink) return has_time;
@@ -209,7 +209,7 @@ void Gateway::OnWalFailed(uint64_t segment) {
   Post(Source::kDisk, [this, segment] { node_->OnWalFailed(machine_.now(), segment, "No space left on device"); });
 }
 
-void Gateway::SetHostLoad(node::HostLoad load) {
+void Gateway::SetHostLoad(flow::HostLoad load) {
   Post(Source::kOperator, [this, load] { node_->OnHostLoad(load); });
 }
 

@@ -32,7 +32,7 @@ class Gateway final : public Program, private node::Environment {
   void AskForTrials();
   void Reload(const sctp::Config& config, pair::Digests digests);
   void AskToStop();
-  void SetHostLoad(node::HostLoad load);
+  void SetHostLoad(flow::HostLoad load);
   void ResetConnections(Wire wire);
   // A pause of the loop alone: the host's backup heartbeat threads go on repeating its last heartbeats.
   void HoldUpLoop();

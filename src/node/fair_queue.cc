@@ -57,8 +57,7 @@ void FairQueue::Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival
 void FairQueue::Collect(Instant now, const std::shared_ptr<sctp::PeerAccount>& debtor) {
   Flow& flow = FlowOf(debtor);
   flow.used_at = now;
-  const Duration work = std::exchange(debtor->unpaid_work, {});
-  ChargePeer(flow, now, work, flow.waste.wasteful() ? work : work / threads_);
+  ChargePeer(flow, now, std::exchange(debtor->unpaid_work, {}));
   TellShards(flow, now);
 }
 
@@ -118,14 +117,15 @@ bool FairQueue::HasRate(const Flow& flow, Instant now) const {
 
 void FairQueue::Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const Duration work = process_(datagram, arrival);
-  if (flow.account) return ChargePeer(flow, now, work, work);
+  if (flow.account) return ChargePeer(flow, now, work);
   flow.share.Charge(work, turn_, now);
   if (IsInit(datagram)) all_inits_.Charge(work, turn_, now);
   all_strangers_.Charge(work, turn_, now);
 }
 
-void FairQueue::ChargePeer(Flow& flow, Instant now, Duration work, Duration weighed) {
-  if (!IsAlone(flow)) flow.share.Charge(weighed, turn_, now);
+// The loop takes the packets of a peer that has been held back. If those weighed more, it would never catch up.
+void FairQueue::ChargePeer(Flow& flow, Instant now, Duration work) {
+  if (!IsAlone(flow)) flow.share.Charge(flow.waste.wasteful() ? work : work / threads_, turn_, now);
   flow.waste.Note(work, *flow.account);
   flow.share.set_rate(flow.waste.wasteful() ? kWastersRate : kPeerRate);
 }

@@ -34,7 +34,7 @@ class FairQueue {
   // Of all strangers together. Most of a handshake's price is paid off the loop, so this too takes it about 1 ms.
   static constexpr Duration kStrangersSlice = 3 * Share::kSlice;
 
-  // The shards' work is spread over so many `threads`, and weighs so much less than the loop's.
+  // A peer's share is of so many `threads`, unless its work is waste.
   FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process, int threads = 1);
 
   void Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
@@ -90,7 +90,7 @@ class FairQueue {
   // But for the turn's slices, whether its first waiting packet could go.
   bool IsReady(const Flow& flow, Instant now) const;
   void Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
-  void ChargePeer(Flow& flow, Instant now, Duration work, Duration weighed);
+  void ChargePeer(Flow& flow, Instant now, Duration work);
   void TellShards(const Flow& flow, Instant now) const;
   void Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Report(Flow& flow, Instant now);

@@ -11,7 +11,7 @@ using sctp::testing::Ip;
 using sctp::testing::ScriptedPeer;
 
 // Two peers, whose packets cost what the test says.
-class Sharing : public ::testing::Test, EventLog {
+class Sharing : public ::testing::Test, public EventLog {
  protected:
   static constexpr Duration kTurn = 1ms;
 
@@ -177,6 +177,18 @@ TEST_F(Sharing, WorkOfTheShardsHoldsAPeerBackUntilItIsPaidFor) {
   Turn();
   EXPECT_EQ(processed[greedy.route.remote], 1);
   EXPECT_FALSE(account->is_held_back);
+}
+
+TEST_F(Sharing, PeerThatWasHeldBackCatchesUpAtTheRateOfAllThreads) {
+  constexpr int kThreads = 6;
+  const auto process = [this](const sctp::Datagram& datagram, sctp::Arrival) {
+    ++processed[datagram.route.remote];
+    return cost;
+  };
+  FairQueue of_many{gateway.store(), counters, *this, process, kThreads};
+  const Bytes packet = greedy.Build(greedy.gateway_tag, greedy.Heartbeat());
+  for (int count = 0; count < 1000; ++count) of_many.Offer(now, {greedy.route, packet}, sctp::Arrival::kDirect);
+  EXPECT_NEAR(processed[greedy.route.remote], kThreads * Share::kSlice / cost, 1);
 }
 
 TEST_F(Sharing, OnlyPeerIsNeverHeldBack) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/bytes.h"
@@ -13,6 +14,7 @@ struct Allowance {
   uint64_t granted = 0;   // so far
   double most_saved = 0;  // of that, by those who do not use their part; zero while there is no limit
   double habit = 0;       // of all associations together
+  double even = 0;        // the part that is divided evenly, and not by habit
   Duration wait{};        // of the peers' packets
   Duration linger{};      // of our answers
 
@@ -33,8 +35,8 @@ inline double Kept(Duration passed, Duration memory) {
 //
 // Messages wait equally long if every association is short by the same fraction of its traffic. A narrow window hides
 // that traffic, so the parts follow the habits. Then an association that begins to flood also bears its flood alone.
-// A fifth is divided evenly among the peers, and among each one's associations. So a quiet association can become a
-// busy one, and in a lasting overload all peers come to have the same.
+// At least a fifth is divided evenly among the peers, and among each one's associations. So a quiet association can
+// become a busy one, and in a lasting overload all peers come to have the same.
 //
 // The part is a rate, and the window is what the association has earned by it and not yet used. So it does not depend
 // on the round trip.
@@ -50,7 +52,7 @@ class Meter {
       earned_ = kUnlimited;
       return SIZE_MAX;
     }
-    const double part = (1 - kEven) * std::min(habit_ / (allowance.habit + 1), 1.0) + kEven / count_sharers();
+    const double part = std::lerp(std::min(habit_ / (allowance.habit + 1), 1.0), 1.0 / count_sharers(), allowance.even);
     const double most = part * allowance.most_saved;
     const double earned = earned_ == kUnlimited ? most / 4 + kOnePacket : earned_ + part * granted - bytes;
     earned_ = static_cast<float>(std::clamp(earned, 0.0, most + kOnePacket));
@@ -67,7 +69,6 @@ class Meter {
   Duration SinceLastOffer(Instant now) const { return 1ms * (MillisecondsOf(now) - offered_at_ms_); }
 
  private:
-  static constexpr double kEven = 0.2;
   static constexpr double kOnePacket = 1500;
   // It lets a peer have the one chunk in flight that it may always have (RFC 9260, 6.1), without a closed window.
   static constexpr size_t kNarrowestWindow = 256;

@@ -17,12 +17,15 @@ class Regulator {
   const Allowance& allowance() const { return allowance_; }
 
  private:
+  void LearnHabits(Duration passed, double bytes);
   bool ShouldLimit() const;
 
   Allowance allowance_;
-  double served_ = 0;       // bytes a millisecond, smoothed
-  double wait_ms_ = 0;      // likewise
-  double factor_ = 1;       // of what is served, that is allowed
+  double served_ = 0;      // bytes a millisecond, smoothed
+  double wait_ms_ = 0;     // likewise
+  double factor_ = 1;      // of what is served, that is allowed
+  double free_habit_ = 0;  // what is left of the habits from before the limit
+  Duration limited_for_{};
   Duration age_{};          // of the habits
   Duration growing_for_{};  // a long queue
   Duration calm_for_{};

@@ -104,11 +104,11 @@ TEST_F(Sharing, FiveTimesTheCapacityWaitsAtThePeersAndCostsLittleOfIt) {
   EXPECT_GT(delivered, 0.95 * 3000 * capacity_);
 }
 
-TEST_F(Sharing, PeerGainsNothingInTheEndByHavingMoreAssociations) {
+TEST_F(Sharing, PeerGainsNothingByHavingMoreAssociations) {
   AddPeer(2, 100);
   AddPeer(40, 5);
   capacity_ = 30;
-  Run(40s);
+  Run(3s);
   Run(3s);
   EXPECT_NEAR(DeliveredBy(0) / DeliveredBy(1), 1, 0.25);
 }
@@ -203,7 +203,7 @@ TEST_F(Sharing, SacksAreDelayedWhereOneChunkOfEachAssociationIsTooMuch) {
   Run(3s);
   Run(2s);
   EXPECT_GT(policy_.pace().linger, 10ms);
-  EXPECT_LE(longest_wait_, 40ms);
+  EXPECT_LT(longest_wait_, 40ms);
   for (Flow& flow : flows_) flow.rate = flow.waiting = 0;
   Run(500ms);
   EXPECT_FALSE(limits());

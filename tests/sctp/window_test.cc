@@ -75,6 +75,8 @@ TEST_P(Window, PeerThatLeavesOurDataUnansweredIsOfferedMoreThanItsAllowance) {
   Send(1);
   EXPECT_LT(window_after(2), 2 * kKiB);
   EXPECT_GT(window_after(2), 8 * kKiB);
+  peer.Send(peer.Sack(1));
+  EXPECT_LT(window_after(1), 2 * kKiB);
 }
 
 TEST_P(Window, RefusedProbeIsTakenAsSoonAsThereIsRoom) {

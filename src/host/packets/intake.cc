@@ -44,7 +44,6 @@ void Intake::SetMode(Mode mode) {
   const bool is_behind = mode_ != Mode::kOffloaded && left_since_ != kNever;
   if (mode == Mode::kPolled && is_behind) mode = Mode::kWatched;
   if (std::exchange(mode_, mode) == mode) return;
-  left_since_ = kNever;
   socket_watch_.reset();
   if (mode == Mode::kWatched)
     socket_watch_.emplace(loop_, source_.descriptor, Urgency::kLoad, [this] { ReadSocket(); });

@@ -64,6 +64,80 @@ TEST_F(WaitingPackets, NothingOvertakesAReplay) {
   EXPECT_EQ(PacketsBefore(queue, Push(queue, 1, 100)), 10);
 }
 
+// A primary that has been behind for long, and has no room for packets.
+class FarBehind : public testing::Test {
+ protected:
+  FarBehind() {
+    pair_.Form();
+    tag_ = pair_.Open(Side::kA).value();
+    pair_.RunFor(100ms);
+    pair_.on_packet = [this](Side, const sim::Packet& packet) {
+      for (const sim::Chunk& chunk : packet.chunks) ++sent_[chunk.type];
+    };
+    SetLoad({.unsent_packets = 2000, .packets_wait = 200ms, .threads_wait = 20ms});
+    pair_.RunFor(400ms);
+  }
+
+  void SetLoad(const HostLoad& load) { pair_.OnHostLoad(Side::kA, load); }
+  void SendData(Side to, uint32_t tsn) {
+    pair_.FromPeer(to, tag_, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 100));
+    pair_.RunFor(1ms);
+  }
+  const sctp::Counters& counters() { return pair_.node(Side::kA).counters().sctp; }
+
+  fuzz::SmallPair pair_;
+  uint32_t tag_ = 0;
+  std::map<sim::ChunkType, int> sent_;
+};
+
+TEST_F(FarBehind, RepeatsAreDroppedOnEitherPathAndDrawASignOfLifeInTime) {
+  for (int copy = 0; copy < 10; ++copy) SendData(copy % 2 == 0 ? Side::kA : Side::kB, 1);
+  SendData(Side::kA, 2);
+  EXPECT_EQ(counters().messages_received, 0);
+  EXPECT_EQ(sent_[sim::ChunkType::kCookieAck], 2);
+  SetLoad({});
+  pair_.RunFor(200ms);
+  EXPECT_EQ(counters().messages_received, 2);
+  EXPECT_EQ(counters().duplicate_chunks, 0);
+}
+
+TEST_F(FarBehind, RepeatOfAPacketThatNoLongerWaitsIsAnswered) {
+  SendData(Side::kA, 1);
+  SetLoad({});
+  pair_.RunFor(200ms);
+  SetLoad({.packets_wait = 200ms});
+  pair_.RunFor(400ms);
+  sent_.clear();
+  SendData(Side::kA, 1);
+  pair_.RunFor(100ms);
+  EXPECT_EQ(sent_[sim::ChunkType::kSack], 1);
+}
+
+TEST_F(FarBehind, HeartbeatIsAnsweredAheadOfTheQueue) {
+  SendData(Side::kA, 1);
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(7).bytes});
+  pair_.RunFor(1ms);
+  EXPECT_EQ(sent_[sim::ChunkType::kHeartbeatAck], 1);
+  EXPECT_EQ(counters().messages_received, 0);
+}
+
+TEST_F(WaitingPackets, RepeatWithMoreDataTakesThePlaceOfItsOriginal) {
+  InputQueue queue({});
+  const auto push = [&](uint32_t tag, uint32_t first, uint32_t last) {
+    sim::Packet packet{.tag = tag};
+    for (uint32_t tsn = first; tsn <= last; ++tsn) packet.chunks.push_back(fuzz::DataChunk(tsn, 0, 100));
+    const Bytes bytes = packet.Build();
+    queue.Push(now_ += 1us, {{}, bytes}, sctp::Arrival::kDirect);
+    return bytes;
+  };
+  push(1, 1, 1);
+  push(2, 1, 1);
+  const Bytes longest = push(1, 1, 3);
+  push(1, 1, 2);
+  EXPECT_EQ(queue.size(), 2);
+  EXPECT_EQ(queue.front().packet, longest);
+}
+
 TEST(Primary, CloseDoesNotWaitBehindAnotherAssociationsBurst) {
   constexpr uint32_t kMessages = 1000;
   fuzz::SmallPair pair;

@@ -38,7 +38,6 @@ struct Pace {
   bool runs_engine = true;           // Otherwise it makes no packets but those that answer others at once.
   bool rations_handshakes = false;
   bool processes_packets = true;  // Otherwise those that have been read wait in the node.
-  bool reads_ahead = false;       // All are read at once, and wait in the node, which drops what the peers repeat.
   bool reads_input = true;        // Otherwise packets and requests wait in the kernel.
 };
 

@@ -18,11 +18,6 @@ constexpr double kRateOfLongestWaits = 2.5 * kHeavyRate;
 constexpr Duration kLongSendingBacklog = 10ms;
 constexpr Duration kLookAtBacklogEvery = 200us;
 
-// By the wait of the peers' packets. With carrier timers they give up after 1.3 s.
-constexpr Duration kPeersRepeat = 100ms;
-constexpr Duration kPeersAreAtRisk = 400ms;
-constexpr Duration kBacklogDrainsIn = 300ms;  // that of a takeover or a hiccup
-
 constexpr size_t kGateLimit = 32 * kMiB;
 
 Duration OfMilliseconds(double count) { return std::chrono::duration_cast<Duration>(count * 1ms); }
@@ -51,11 +46,6 @@ void Policy::OnRoleChanged() {
 // A flood of packets that are answered at once may keep the backlog up for ever, so the engine still runs now and then.
 Instant Policy::BeginTurn(Instant now) {
   constexpr Duration kLongestEnginePause = 20ms;
-  // The host learns how long packets have waited only when it reads them.
-  if (pace_.reads_input) read_at_ = now;
-  const bool peers_repeat = std::max({packets_wait(), work_.queued_wait, now - read_at_}) >= kPeersRepeat;
-  repeating_since_ = peers_repeat ? std::min(repeating_since_, now) : kNever;
-  pace_.reads_ahead = !saving_ && repeating_since_ <= now - kBacklogDrainsIn;
   least_wait_ = std::min(least_wait_, PeersWait());
   if (now - sampled_at_ >= kSampleEvery) Sample(now);
   if (is_late()) late_at_ = now;
@@ -107,7 +97,7 @@ double Policy::DisksFill() const {
 // there only work that was taken on counts as waiting. The peers' timers come before all of that.
 double Policy::RequestsOverShare() const {
   constexpr double kLeast = 1.0 / 6, kMost = 2;
-  constexpr Duration kLongWaitForLink = 300ms;
+  constexpr Duration kLongWaitForLink = 300ms, kPeersAreAtRisk = 400ms;
   constexpr double kFarBehind = 2;  // Only a mate that is catching up gets so far, and it must then gain on the log.
   double share = kLeast;
   if (commit_.link_fill >= 0.5) {
@@ -177,8 +167,8 @@ void Policy::Batch() {
 void Policy::HoldBack() {
   using enum Pace::Requests;
   constexpr Duration kRequestsYieldAt = 8ms;
-  // Whole reads would give each connection 13 Mbit/s, which is most of a thin link or of a slow core.
-  constexpr size_t kLeastRation = 2 * kKiB;
+  // Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
+  constexpr size_t kRationOnFullLink = 2 * kKiB;
   const bool had_share = RequestsOverShare() >= 1;
   const bool link_holds_requests = had_share && commit_.link_fill >= 0.5;
   const Duration against_requests = had_share ? AnswersWait() : 0s;
@@ -186,7 +176,7 @@ void Policy::HoldBack() {
   pace_.requests = link_holds_requests || log_is_full || against_requests >= 2 * kRequestsYieldAt ? kOneReadNowAndThen
                    : against_requests >= kRequestsYieldAt                                         ? kOneReadInTurn
                                                                                                   : kAll;
-  pace_.request_ration = link_holds_requests || against_requests >= kPeersAreAtRisk ? kLeastRation : SIZE_MAX;
+  pace_.request_ration = link_holds_requests ? kRationOnFullLink : SIZE_MAX;
 
   // Handshakes are answered at once, and would have all of the sending.
   const Duration backlog = SendingBacklog();
@@ -196,14 +186,10 @@ void Policy::HoldBack() {
   pace_.rations_handshakes = backlog >= 2 * kLongSendingBacklog;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   pace_.runs_engine = !saving_ && !pauses_engine_ && commit_.gate_bytes < 2 * kGateLimit;
-  // What has been made is sent before more is taken. Until the peers repeat, the cheapest queue is the kernel's.
-  const bool owes_answers = backlog >= (host_.threads_wait >= kLongSendingBacklog / 2 ? 1 : 8) * kLongSendingBacklog;
-  const bool is_busy = pace_.reads_ahead && (owes_answers || work_.engine_wait >= kLate);
-  // The mate's acknowledgements may be waiting for us behind the repeats that it relays.
-  const bool link_is_full =
-      commit_.packets_yield && commit_.link_fill >= 1 && !(pace_.reads_ahead && link_lateness() > 0s);
-  pace_.processes_packets = !saving_ && !is_busy && !log_is_full && !link_is_full;
-  pace_.reads_input = !saving_ && (!owes_answers || (pace_.reads_ahead && backlog < 4 * kLongSendingBacklog));
+  pace_.processes_packets = !saving_ && !log_is_full && !(commit_.packets_yield && commit_.link_fill >= 1);
+  // What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
+  pace_.reads_input =
+      !saving_ && backlog < (host_.threads_wait >= kLongSendingBacklog / 2 ? 1 : 8) * kLongSendingBacklog;
 }
 
 }  // namespace hitless::flow

@@ -19,8 +19,6 @@ enum class Bottleneck { kProcessor, kLink, kDisks };
 //     trip, and its congestion window then holds back the busiest associations alone.
 //  2. Output lingers, so that messages share packets. That too costs everyone the same, and it adds capacity.
 //  3. Once applications are 100 ms behind, they get a send for each message, and the peers get an allowance.
-//  4. Peers whose packets wait 100 ms repeat them. Once that has lasted 300 ms, the node reads ahead, drops the
-//     repeats and answers heartbeats at once. It takes a packet only when the answers to those before it have left.
 class Policy {
  public:
   // Each holds until the next call.
@@ -54,7 +52,7 @@ class Policy {
   const HostLoad& host() const { return host_; }
   // Packets have been waiting inside this machine, to be read or to be sent. An answer that has not come may be among
   // them, so while the node is late, silence and delay are no evidence against its mate, its port or a peer.
-  bool is_late() const { return std::max(UnprocessedFor(), host_.threads_wait) >= kLate; }
+  bool is_late() const { return std::max(packets_wait(), host_.threads_wait) >= kLate; }
   // Whether it has been late in any turn from `then` on, as since a probe was sent.
   bool WasLateSince(Instant then) const { return late_at_ >= then; }
   // The part of that which may keep the mate's acknowledgements from being read.
@@ -66,10 +64,8 @@ class Policy {
  private:
   static constexpr Duration kLate = 10ms;
 
-  // What has been read ahead would otherwise have waited in the kernel.
-  Duration UnprocessedFor() const { return std::max(packets_wait(), pace_.reads_ahead ? work_.queued_wait : 0s); }
   // What this node adds to a peer's round trip by being behind: on the way in, in the engine, and on the way out.
-  Duration AnswersWait() const { return UnprocessedFor() + work_.engine_wait + host_.threads_wait; }
+  Duration AnswersWait() const { return packets_wait() + work_.engine_wait + host_.threads_wait; }
   Duration PeersWait() const;
   Duration SendingBacklog() const;
   double DisksFill() const;
@@ -101,8 +97,6 @@ class Policy {
   Instant burst_at_ = kLongAgo;
   Instant handed_over_at_ = kLongAgo;
   Instant late_at_ = kLongAgo;
-  Instant read_at_ = kLongAgo;
-  Instant repeating_since_ = kNever;  // the peers, since their packets wait for longer than their timeouts
   Instant engine_ran_at_ = kLongAgo;
   bool pauses_engine_ = false;
 };

@@ -15,8 +15,6 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
 // A report of the load costs as much as a small packet does, and its limits are far coarser than this.
 constexpr size_t kBytesBetweenReports = 4 * kKiB;
-// A peer bears ten timeouts in a row, and this leaves it two chances.
-constexpr uint32_t kRepeatsPerSignOfLife = 5;
 // INIT ACKs wait in the gate, so more of them would only make a later burst of cookies.
 constexpr Duration kLongCommit = 50ms;
 
@@ -38,18 +36,11 @@ std::optional<sctp::Arrival> Ingress::ArrivalOfDirect(const sctp::Datagram& data
 }
 
 bool Ingress::TakesBatch(const sctp::SortedPackets& packets) const {
-  return reads_ahead() || (engine_.deals() && AdmitsAtOnce() && !keep_alive_.is_active() &&
-                           packets.bytes() <= sctp::DealtPackets::kMostBytes);
+  return engine_.deals() && queued_.empty() && wants_input() && !keep_alive_.is_active() &&
+         packets.bytes() <= sctp::DealtPackets::kMostBytes;
 }
 
 void Ingress::OnBatch(std::unique_ptr<sctp::SortedPackets> packets) {
-  if (reads_ahead()) {
-    return sctp::SortedPackets::ForEach(packets->OfShard(0, 1), [&](size_t index) {
-      const sctp::Datagram& datagram = packets->datagrams()[index];
-      packets->arrival(index) == sctp::Arrival::kDirect ? OnPacket(datagram)
-                                                        : Receive(datagram, packets->arrival(index));
-    });
-  }
   received_at_ = context_.watch.awake();
   sctp::SortedPackets::ForEach(packets->unusual(), [&](size_t index) {
     const auto arrival = ArrivalOfDirect(packets->datagrams()[index]);
@@ -64,18 +55,14 @@ void Ingress::OnBatch(std::unique_ptr<sctp::SortedPackets> packets) {
 
 void Ingress::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
-  const bool is_asked = arrival != sctp::Arrival::kAnsweredByStandby && arrival != sctp::Arrival::kReplayed;
-  if (is_asked && (keep_alive_.is_active() || (ReassuresCrowd() && sctp::IsLoneHeartbeat(datagram)))) {
+  if (keep_alive_.is_active() && arrival != sctp::Arrival::kAnsweredByStandby && arrival != sctp::Arrival::kReplayed) {
     const KeepAlive::Answer answer = keep_alive_.OnPacket(datagram);
-    if (answer == KeepAlive::Answer::kHeartbeatAck) {
-      if (reads_ahead() && sctp::IsHeartbeatWithoutNews(context_.config.sctp, store_, datagram)) return;
-      arrival = sctp::Arrival::kAnsweredByStandby;
-    }
+    if (answer == KeepAlive::Answer::kHeartbeatAck) arrival = sctp::Arrival::kAnsweredByStandby;
     // Its SACK is in the gate, or is yet to be made. Thousands more would only hold up that one.
     if (answer == KeepAlive::Answer::kCookieAck && !wants_input() && sctp::IsStale(store_, datagram)) return;
   }
   context_.counters.heartbeats_answered_by_mate += arrival == sctp::Arrival::kAnsweredByStandby;
-  AdmitsAtOnce() ? Admit(datagram, arrival) : Queue(datagram, arrival);
+  queued_.empty() && wants_input() ? Admit(datagram, arrival) : Queue(datagram, arrival);
 }
 
 void Ingress::Admit(const sctp::Datagram& datagram, sctp::Arrival arrival) {
@@ -86,12 +73,8 @@ void Ingress::Admit(const sctp::Datagram& datagram, sctp::Arrival arrival) {
 }
 
 void Ingress::Queue(const sctp::Datagram& datagram, sctp::Arrival arrival) {
-  queued_this_turn_ += !reads_ahead();
-  const AwakeTime arrived_at = context_.watch.awake() - (reads_ahead() ? context_.load.packets_wait() : 0s);
-  const auto [dropped, repeats] = queued_.Push(arrived_at, datagram, arrival);
-  context_.counters.packets_shed += dropped;
-  if (repeats % kRepeatsPerSignOfLife == kRepeatsPerSignOfLife - 1 && ReassuresCrowd() && !keep_alive_.is_active())
-    keep_alive_.OnPacket(datagram);
+  ++queued_this_turn_;
+  context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
 }
 
 void Ingress::MakeRoomToDeal(size_t bytes) {
@@ -145,7 +128,7 @@ uint64_t Ingress::packets_admitted() const {
 void Ingress::OnRelayed(const link::Relay& relay) {
   // A peer stays on a path for as long as some of its packets get through.
   if (context_.mate.stutters() && HasOtherWay(relay.datagram)) return;
-  if (engine_.deals() || reads_ahead()) return Receive(relay.datagram, ArrivalOf(relay));
+  if (engine_.deals()) return Receive(relay.datagram, ArrivalOf(relay));
   Encoder{relayed_}(relay);
   if (++relayed_count_ == sctp::kLookAhead) ReceiveRelayed();
 }

@@ -38,7 +38,7 @@ class Ingress {
   bool TakesBatch(const sctp::SortedPackets& packets) const;
   void OnBatch(std::unique_ptr<sctp::SortedPackets> packets);
   // There is room, but what has waited here goes first. So further packets are better left with the host.
-  bool is_catching_up() const { return !queued_.empty() && wants_input() && !reads_ahead(); }
+  bool is_catching_up() const { return !queued_.empty() && wants_input(); }
 
   // Each returns a deadline. The second follows whatever may have forked the shards.
   Instant ProcessQueued();
@@ -49,7 +49,7 @@ class Ingress {
   // Queued packets take each bit of room as it opens. So after they have had some, the host's input gets a turn even if
   // none is left, or a flood of relayed packets would keep the applications from ever being read.
   // And packets that are not read cannot be answered with a sign of life.
-  bool owes_host_a_turn() const { return took_queued_ || keep_alive_.is_active() || reads_ahead(); }
+  bool owes_host_a_turn() const { return took_queued_ || keep_alive_.is_active(); }
   bool keeps_up() const;
   Duration PacketsWait() const;
   std::vector<Offender> offenders() const { return shares_.offenders(); }
@@ -57,9 +57,6 @@ class Ingress {
  private:
   static constexpr unsigned kShardsPerThread = 2;
 
-  bool reads_ahead() const { return context_.load.pace().reads_ahead; }
-  bool ReassuresCrowd() const { return reads_ahead() && context_.load.pace().reads_input; }
-  bool AdmitsAtOnce() const { return queued_.empty() && wants_input() && !reads_ahead(); }
   // Nothing for a packet that is to be ignored.
   std::optional<sctp::Arrival> ArrivalOfDirect(const sctp::Datagram& datagram) const;
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);

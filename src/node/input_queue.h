@@ -1,17 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <vector>
 
 #include "node/packet_queue.h"
 
 namespace hitless::node {
 
-// The peers' packets that wait for room in the log, or for the cores.
-//
-// A peer repeats what has waited for longer than its timeout, and probes the path. Neither waits here twice, so the
-// queue holds no more than the windows allow, however long it is, and each association has its turn in every round.
+// The peers' packets that wait for room in the log.
 //
 // An association with little waiting need not wait behind the others' bursts: a close takes several round trips, and
 // a peer with carrier timers gives it 0.6 s in all. Its packets overtake, but take at most every other turn, and no
@@ -20,14 +15,9 @@ class InputQueue {
  public:
   // Nothing overtakes these.
   explicit InputQueue(PacketQueue replay) : replay_size_(replay.size()), bulk_{std::move(replay), replay_size_} {}
-  InputQueue(const InputQueue&) = delete;
 
-  struct Pushed {
-    size_t dropped = 0;    // to make room
-    uint32_t repeats = 0;  // so far, of a packet that still waits
-  };
-  // A repeat that has more DATA takes the place of the packet that waits.
-  Pushed Push(AwakeTime awake, const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // Returns how many packets it dropped to make room.
+  size_t Push(AwakeTime awake, const sctp::Datagram& datagram, sctp::Arrival arrival);
   const PacketQueue::Entry& front() const { return next().packets.front(); }
   void Pop();
 
@@ -43,7 +33,6 @@ class InputQueue {
 
     // Packets are numbered from one, as they are pushed.
     bool Holds(uint64_t number) const { return number > pushed - packets.size(); }
-    size_t IndexOf(uint64_t number) const { return number - 1 - (pushed - packets.size()); }
     AwakeTime oldest() const { return packets.empty() ? kNeverAwake : packets.front().arrived_at; }
   };
   // Of the associations whose tags fall on it.
@@ -52,12 +41,6 @@ class InputQueue {
     uint64_t last_in_light = 0;
     size_t light_bytes = 0;  // since it last had none there
   };
-  struct Place {
-    Lane* lane = nullptr;
-    uint64_t number = 0;
-    uint32_t chunks = 0;
-    uint32_t repeats = 0;
-  };
 
   bool is_lights_turn() const;
   const Lane& next() const { return is_lights_turn() ? light_ : bulk_; }
@@ -65,8 +48,7 @@ class InputQueue {
   const size_t replay_size_;
   Lane bulk_;
   Lane light_;
-  std::vector<Slot> slots_;                         // none until a packet has to wait
-  absl::flat_hash_map<uint64_t, Place> questions_;  // by their names
+  std::vector<Slot> slots_;  // none until a packet has to wait
   bool light_went_last_ = false;
 };
 

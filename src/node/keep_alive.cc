@@ -5,7 +5,9 @@
 namespace hitless::node {
 
 KeepAlive::Answer KeepAlive::OnPacket(const sctp::Datagram& datagram) {
-  if (context_.membership.fence() < context_.watch.now() + context_.config.pair.lease_reserve()) return Answer::kNone;
+  if (!is_active_ || context_.membership.fence() < context_.watch.now() + context_.config.pair.lease_reserve()) {
+    return Answer::kNone;
+  }
   Answer kind = Answer::kHeartbeatAck;
   std::optional<sctp::Datagram> answer = sctp::AnswerHeartbeat(store_, datagram, buffer_);
   if (!answer) {

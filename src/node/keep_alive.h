@@ -4,8 +4,8 @@
 
 namespace hitless::node {
 
-// Shows the peers that the primary lives while its answers are held up, as by a disk that freezes or by an overload;
-// see journal/signs-of-life.md.
+// Shows the peers that the primary lives while its output is held up, as by a disk that freezes; see
+// journal/signs-of-life.md.
 //
 // A peer ends an association after so many timeouts in a row. So a HEARTBEAT is answered at once, as a standby would.
 // DATA cannot be acknowledged, but is answered with a COOKIE ACK: an established peer discards that (RFC 9260, 5.2.5),

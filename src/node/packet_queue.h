@@ -22,12 +22,6 @@ class PacketQueue {
     return Push({awake, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())});
   }
 
-  void Replace(size_t index, const sctp::Datagram& datagram, sctp::Arrival arrival) {
-    Entry& entry = entries_[index];
-    bytes_ += datagram.packet.size() - entry.packet.size();
-    entry = {entry.arrived_at, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())};
-  }
-
   void Pop() {
     bytes_ -= Cost(entries_.front());
     entries_.pop_front();
@@ -64,7 +58,7 @@ class PacketQueue {
   size_t size() const { return entries_.size(); }
 
  private:
-  static constexpr size_t kLimit = 96 * kMiB;  // three full packets for each of 20,000 associations
+  static constexpr size_t kLimit = 32 * kMiB;
 
   static size_t Cost(const Entry& entry) { return sizeof entry + entry.packet.size(); }
 

@@ -167,31 +167,6 @@ TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
   EXPECT_EQ(policy_.allowance().wait, 10ms);
 }
 
-TEST_F(Load, BacklogOfATakeoverIsNotReadAhead) {
-  for (host_.packets_wait = 350ms; host_.packets_wait > 0ms; host_.packets_wait -= 1ms, Run(1ms))
-    ASSERT_FALSE(pace_.reads_ahead);
-}
-
-TEST_F(Load, NodeThatStaysBehindThePeersTimersReadsAheadAndSendsBeforeItTakesMore) {
-  host_.packets_wait = 150ms;
-  Run(310ms);
-  EXPECT_TRUE(pace_.reads_ahead && pace_.processes_packets);
-  host_ = {.unsent_packets = 2000, .threads_wait = 10ms};
-  policy_.OnWorkLoad({.queued_wait = 150ms});
-  Run(20ms);
-  EXPECT_TRUE(pace_.reads_ahead && pace_.reads_input && policy_.is_late());
-  EXPECT_FALSE(pace_.processes_packets);
-  policy_.OnWorkLoad({.queued_wait = 50ms});
-  Run(1ms);
-  EXPECT_FALSE(pace_.reads_ahead);
-}
-
-TEST_F(Load, InputThatIsNeverReadCountsAsWaiting) {
-  host_ = {.unsent_packets = 2000, .threads_wait = 10ms};
-  for (int step = 0; step < 410 && !pace_.reads_ahead; ++step) Run(1ms);
-  EXPECT_TRUE(pace_.reads_ahead && pace_.reads_input);
-}
-
 TEST_F(Load, ApplicationsWaitBeforePeersDo) {
   host_.packets_wait = 10ms;
   policy_.OnRequestsRead(kKiB);

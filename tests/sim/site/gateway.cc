@@ -115,7 +115,7 @@ void Gateway::ReportLoad() {
   // Beyond that the peers resend what has not been lost, and the queue feeds itself.
   constexpr Duration kLeastTimeout = 100ms;
   const bool is_excused = machine_.processor.starved || machine_.around.circumstances.packets_pile_up;
-  if ((packets_wait < kLeastTimeout && !node_->pace().reads_ahead) || is_excused) answered_promptly_at_ = run_.now();
+  if (packets_wait < kLeastTimeout || is_excused) answered_promptly_at_ = run_.now();
   run_.Require(run_.now() < answered_promptly_at_ + 2s, "packets go on waiting for longer than the peers' timers");
   if (role() == node::Role::kPrimary && packets_wait > 20ms) run_.Count("load: packets waited");
 }
@@ -192,7 +192,6 @@ void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
   Post(Source::kPeers, [this, route, packet = std::move(packet)] {
     const sctp::Datagram datagram{route, packet};
     NoteRelay(datagram, /*outbound=*/false);
-    if (node_->pace().reads_ahead) machine_.processor.ChargeForQueueing(run_.now());
     if (machine_.config.shards > 1 && run_.dice.Percent(80)) {  // Another thread has read it.
       node_->OnPackets(machine_.now(), sctp::SortedPackets::Read({&datagram, 1}));
     } else {

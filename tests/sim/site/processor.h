@@ -21,18 +21,15 @@ class Processor {
   // For all that `counters` have counted since `charged`.
   void Charge(Instant now, const node::Counters& counters, uint64_t& charged) {
     const sctp::Counters& sctp = counters.sctp;
-    const uint64_t packets =
-        sctp.packets_received + sctp.packets_sent + counters.packets_relayed + counters.signs_of_life;
+    const uint64_t packets = sctp.packets_received + sctp.packets_sent + counters.packets_relayed;
     const uint64_t work = kMessagesPerPacket * packets + sctp.messages_received + sctp.messages_sent;
     const Duration cost = (work - std::exchange(charged, work)) * per_packet / kMessagesPerPacket;
     busy_until_ = std::max(busy_until_, now) + (starved ? kSlowerIfStarved : 1) * cost;
   }
-  void ChargeForQueueing(Instant now) { busy_until_ = std::max(busy_until_, now) + per_packet / kQueuedPerPacket; }
 
  private:
   static constexpr Duration kTurn = 2ms;
   static constexpr int kMessagesPerPacket = 2;  // that cost as much
-  static constexpr int kQueuedPerPacket = 5;
   static constexpr int kSlowerIfStarved = 8;
 
   Instant busy_until_ = kLongAgo;

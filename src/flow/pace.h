@@ -38,6 +38,7 @@ struct Pace {
   bool runs_engine = true;           // Otherwise it makes no packets but those that answer others at once.
   bool rations_handshakes = false;
   bool processes_packets = true;  // Otherwise those that have been read wait in the node.
+  bool takes_relays = true;       // Otherwise what the standby relays is dropped, as a full socket would drop it.
   bool reads_input = true;        // Otherwise packets and requests wait in the kernel.
 };
 

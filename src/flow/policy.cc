@@ -46,6 +46,8 @@ void Policy::OnRoleChanged() {
 // A flood of packets that are answered at once may keep the backlog up for ever, so the engine still runs now and then.
 Instant Policy::BeginTurn(Instant now) {
   constexpr Duration kLongestEnginePause = 20ms;
+  if (pace_.reads_input) read_at_ = now;
+  unread_for_ = std::max(host_.packets_wait, now - read_at_);  // The host may learn that only when it reads.
   least_wait_ = std::min(least_wait_, PeersWait());
   if (now - sampled_at_ >= kSampleEvery) Sample(now);
   if (is_late()) late_at_ = now;
@@ -190,6 +192,10 @@ void Policy::HoldBack() {
   // What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
   pace_.reads_input =
       !saving_ && backlog < (host_.threads_wait >= kLongSendingBacklog / 2 ? 1 : 8) * kLongSendingBacklog;
+  // The link is always read, and peers that have timed out write to the standby. Their repeats alone can keep up the
+  // backlog, and nothing else would ever be read (journal/repeats-in-an-overload.md).
+  constexpr Duration kPeersTimeOut = 100ms;
+  pace_.takes_relays = saving_ || pace_.reads_input || unread_for_ < kPeersTimeOut;
 }
 
 }  // namespace hitless::flow

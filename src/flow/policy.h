@@ -97,6 +97,8 @@ class Policy {
   Instant burst_at_ = kLongAgo;
   Instant handed_over_at_ = kLongAgo;
   Instant late_at_ = kLongAgo;
+  Instant read_at_ = kLongAgo;
+  Duration unread_for_{};  // the packets that came directly
   Instant engine_ran_at_ = kLongAgo;
   bool pauses_engine_ = false;
 };

@@ -126,6 +126,7 @@ uint64_t Ingress::packets_admitted() const {
 }
 
 void Ingress::OnRelayed(const link::Relay& relay) {
+  if (!context_.load.pace().takes_relays) return void(++context_.counters.packets_shed);
   // A peer stays on a path for as long as some of its packets get through.
   if (context_.mate.stutters() && HasOtherWay(relay.datagram)) return;
   if (engine_.deals()) return Receive(relay.datagram, ArrivalOf(relay));
@@ -134,6 +135,7 @@ void Ingress::OnRelayed(const link::Relay& relay) {
 }
 
 void Ingress::OnRelayed(const link::Relays& relays) {
+  if (!context_.load.pace().takes_relays) return void(context_.counters.packets_shed += relays.datagrams.size());
   const bool are_alike = engine_.deals() && !context_.mate.stutters() && !context_.steering.shadows();
   if (are_alike && relays.datagrams.size() <= sctp::SortedPackets::kMostPackets) {
     size_t room = 0;

@@ -167,6 +167,17 @@ TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
   EXPECT_EQ(policy_.allowance().wait, 10ms);
 }
 
+TEST_F(Load, RelaysDoNotKeepTheOtherInputFromBeingRead) {
+  host_ = {.unsent_packets = 2000, .threads_wait = 10ms};
+  Run(90ms);
+  EXPECT_TRUE(pace_.takes_relays);
+  Run(20ms);
+  EXPECT_FALSE(pace_.takes_relays || pace_.reads_input);
+  host_ = {.packets_wait = 1s};
+  Run(1ms);
+  EXPECT_TRUE(pace_.takes_relays && pace_.reads_input);
+}
+
 TEST_F(Load, ApplicationsWaitBeforePeersDo) {
   host_.packets_wait = 10ms;
   policy_.OnRequestsRead(kKiB);

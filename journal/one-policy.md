@@ -3,6 +3,8 @@
 **Decision.** `flow::Policy` alone decides who waits. Applications wait first, then output lingers, and only then do the peers get one allowance, of which each association has a part by its habit.
 The shards only read that allowance, so it costs the loop nothing for a message. A backlog that is draining is never limited.
 
+[A later entry](repeats-in-an-overload.md) corrects this one: the lean peer's congestion window grew too slowly, and equal shares take 3 s again.
+
 ## The problem
 
 Three classes each read the load in their own way: `LoadController`, `Throttle` and `BackPressure`. The throttle had three states and three stages, and a table that the loop updated for each SACK.

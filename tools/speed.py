@@ -13,6 +13,7 @@ Run it on two builds in turn to compare them. It needs about 24 cores. A trial i
     steady=N    the traffic of `surge` at N thousand messages a second in all, from lean peers
     struck=N    the same with shadowing, through a power cut
     crowd=N     `many-associations` with N thousand that all dial at once, and an early power cut; also with `,shadowing`
+    overload=N  the goodput at N thousand, and at twice and five times that, with 7,000 associations on two cores
     ten=N       7 s of `ten-pairs`, with its 20,000 associations and four workers, at N thousand messages a second in
                 all. `,cut` adds a power cut, and `,whole` plays the workload itself. Also with `,shadowing`. It needs
                 about 28 cores. It adds what was carried in and out, in thousands a second and with the two slow
@@ -41,6 +42,7 @@ from hitless_drill.subjects.configuration import toml_text  # noqa: E402
 
 TIMEOUT_S = 45
 WITNESSES = 6
+CROWD_ON_TWO_CORES = "--cores 2 --associations 7000 --peers 24 --workers 2 --seconds 4"
 OF_WORKLOAD = ("ip", "shadowing", "cut", "whole")  # The other variants are options of the drill.
 RAMP = [[0, 0.5, 0.2]]  # A load that comes on all at once would be the p99 of so short a run.
 
@@ -156,9 +158,18 @@ def option_of(variant):
     return f"--set={variant}" if "=" in variant else f"--{variant}"
 
 
+def goodput(capacity, variants, options):
+    command = [ROOT / "tools/overload.py", capacity, 2 * capacity, 5 * capacity, *CROWD_ON_TWO_CORES.split()]
+    command += ["--drill", options.drill, "--seed", options.seed, *map(option_of, variants)]
+    command += ["--bin", options.bin] if options.bin else []
+    return "\n" + subprocess.run(list(map(str, command)), capture_output=True, text=True).stdout.rstrip()
+
+
 def play(trial, options, folder):
     name, *variants = trial.split(",")
     kind, _, thousands = name.partition("=")
+    if kind == "overload":
+        return goodput(int(thousands), variants, options)
     workload = workload_of(kind, thousands, variants)
     workload.setdefault("peers", {})["transport"] = "ip" if "ip" in variants else "udp"
     workload["peers"] |= {"count": options.peers} if options.peers else {}

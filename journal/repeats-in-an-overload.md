@@ -1,0 +1,70 @@
+# The peers' repeats in a deep overload
+
+**Decision.** The queue of an overloaded primary stays in the kernel. What the standby relays is dropped while it keeps the primary from reading anything else for 100 ms.
+We built a queue in the node that drops repeats and answers heartbeats first, and it was worse. Below about one core for 20,000 associations with short timers, associations can still end.
+
+## Three complaints, of which two were the rig's
+
+**The busiest associations never caught up.** One was 3 to 4.7 s late while a quarter of the cores idled. The lean peer let its congestion window grow only on a SACK that found it full, as RFC 9260 says, but filled it again only once a millisecond.
+So of the SACKs of one round only the first counted. A real stack sends after each. In [the model](one-policy.md#the-model), the mended peer alone took the worst wait after a pause of 150 ms from 2,615 to 1,359 ms.
+Our first mend made it send after each packet. It then bundled up to eight SACKs, which the gateway rightly calls malformed. So it now only counts its window as full if it would have filled it.
+Since then `ten=700,cut` had worst waits of 925 and 580 ms. **The thresholds of the policy were chosen against the faulty peer,** and have not been chosen anew.
+
+**Five large peers ended associations.** At 400,000/s on three cores we saw 1,577 end. All whose ends were logged belonged to the one usrsctp process, which was given 76,000 messages a second and can take about 25,000. It went on repeating after the load had ended, though each repeat was answered.
+With five lean peers at 600,000/s none ends. That run showed a fault of ours too: once `FairQueue` had held a peer back, the loop took its packets and weighed them as one thread's work, so it stayed held back. Up to 261,000 packets a second were deferred.
+With that mended, the longest gaps were 65 and 93 ms in place of 365 and 384, in one run each. The host disturbed the worse run more.
+
+**With stolen cores, thousands ended.** That is ours, and the rest of this entry is about it.
+
+## What happens
+
+    tools/overload.py 250 --seconds 5 --cores 2 --associations 20000 --peers 48 --workers 2 --steal 45
+
+That leaves 1.1 cores, which send about 80,000 packets a second. Once packets wait for 120 ms, the peers repeat themselves and probe their paths, with 150,000 to 190,000 packets a second that no window can slow.
+Every other repeat goes to the standby. The primary always reads the link, so relays passed the rule that what has been made is sent before more is read. Their answers alone kept up the backlog of sending.
+For four seconds the primary then read neither its own sockets nor the applications. It did not even know: its rate had fallen, so the loop took the reading back from the pool, and forgot the age of what waited.
+
+| in single runs | carried in and out, thousands a second | longest gap in and out, ms | ended |
+| --- | --- | --- | --- |
+| before | 25 and 4 | 4,876 and 6,273 | 0 |
+| reading ahead, which was switched off by that forgetting | 23 and 5 | 4,161 and 4,464 | 0 |
+| reading ahead | 28 and 9 | 4,287 and 5,995 | 23 |
+| **relays are dropped,** and the age is kept; two seeds | 52 and 4, 52 and 7 | 2,339 and 5,323, 2,501 and 5,376 | 0 |
+
+We did not measure the two last changes apart. The first row is of an earlier commit, so others' savings lie between too.
+
+## Reading ahead, which lost
+
+The commit "Try reading ahead and dropping the peers' repeats" has it. Once packets had waited 100 ms for 300 ms, the node read everything into its own queue. A repeat of a packet that still waited was dropped, every fifth drew a COOKIE ACK, and heartbeats were answered at once.
+So no ring could overflow, and each association had its turn in every round. In the model, which has no cost for the link, the queue fell from 2.8 to 1.3 s. On the real host:
+
+- **Signs of life cost as much as answers.** Heartbeats alone are 18,000 a second on each path. The engine's packets fell from 80,000 to about 35,000 a second, the queue grew to 4 s, and usrsctp gave up on the peer that was real.
+- **A dropped repeat is not free.** It has been copied, checked, and perhaps encrypted twice on the link, and the queue's table misses the cache. And there are only five repeats a second for each association, so at a round of a second no filter gains more than five times.
+- **The standby's acknowledgements wait behind its relays.** The link then seemed full, and the node took almost nothing.
+- **A repeat grows to a whole packet,** so 20,000 of them filled the queue's 32 MiB.
+
+On one core with half of it stolen, its first version ended 1,706 associations, and its second 153. On six cores with cards and a power cut it ended 2,090 against 1,926 with 70% stolen, and 0 against 3 with 55%.
+The class `slow-cores` passed 60 seeds of 60 with it, but only because the simulator looks at the kernel's queue.
+
+## Goodput
+
+Two cores a gateway, 7,000 associations, 4 s each, on an idle EPYC, in one run each. No association ended. The build had the reading ahead, which needs waits of 100 ms that last.
+
+| offered, thousands a second | 350 | 450 | 550 | 900 | 2,250 |
+| --- | --- | --- | --- | --- | --- |
+| carried | 349 | 441 | 454 | 461 | 448 |
+| longest gap, ms | 244 | 517 | 498 | 537 | 533 |
+
+## Equal shares
+
+A habit that was formed under the limit only repeats the limit, so two peers that began to flood together took 20 s to get the same. After 2.5 s of a limit only the habits from before it now count, and they fade in 20 s.
+The first 2.5 s are for a successor, which has no other habits. The unit test again demands equal shares after 3 s.
+
+## What stands in the way
+
+- **The floor.** Each of 20,000 associations needs an answer in 1.3 s, while the peers send ten packets for each such answer. With 70% of six cores stolen and cards, associations ended before the last change, and we have not run that since.
+  A filter of repeats in the kernel's ring program, on both machines, would lower the floor without costing the loop or the link anything.
+- **`--steal` is harsher than a busy host.** Above 50% the gateway sees the thief, calls itself starved, and leaves all work to the loop, which the thief outranks. A guest does not count stolen time so.
+- **Sends starve at the floor,** at a tenth of the messages, since the peers' timers come first.
+- **One thread sends for only 1 ms of a turn,** however long the backlog is. It reads for up to 3 ms.
+- **The simulator has no cost of sending apart from the making,** so it cannot show any of this. Its syncs and rounds played no part.

@@ -35,6 +35,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 ## The designs of 3.0.0
 
 - [where-the-time-goes](where-the-time-goes.md): The limit at ten pairs' load, and the phases of a power cut.
+- [repeats-in-an-overload](repeats-in-an-overload.md): Why a deep overload ended associations, what was the rig's fault, and the goodput beyond the capacity.
 - [rings-behind-the-firewall](rings-behind-the-firewall.md): The peers' packets arrive in shared memory, after the host's firewall.
 - [fewer-packets](fewer-packets.md): When a SACK goes alone, and what a packet costs the kernel.
 - [standby-fork](standby-fork.md): Snapshots in shards, and the standby's forks.

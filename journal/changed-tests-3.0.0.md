@@ -152,3 +152,11 @@ Nobody else has checked these yet.
 
 The sites of `tests/client`, `tests/disks`, `tests/exec_pair` and `tests/stored` derive from `tests/sites.py`. No assertion, workload or limit of a test has changed.
 A command or a kill that had no limit now fails after 20 or 30 s. The arbiter's key in `tests/disks` is made once, and not at each start. Nobody else has checked this yet.
+
+## Overload again
+
+Nobody else has checked these yet. [The journal](repeats-in-an-overload.md) has the reasons.
+
+- **The lean peer's congestion window grows faster,** as a real stack's does. That makes every workload with `--lean` easier for its busiest associations, `ten-pairs` too.
+- `PeerGainsNothingByHavingMoreAssociations` again looks after 3 s, `SacksAreDelayedWhere*` again demands under 40 ms, and `PeerThatLeavesOurDataUnanswered*` again checks that the window narrows.
+- `RequestsYield*` is still weaker than in 8d79fdb8: requests keep a seventh, and not a third, until their sends are 100 ms behind.

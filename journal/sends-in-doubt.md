@@ -77,12 +77,13 @@ Last copies then come as a spool of the library's own. Its release is recorded i
 
 It mends one more repeat, which the old rule allowed and no list had: the owner is paused over the lineage's end, its twin releases its sends from the spool, and the library then gave them again. `Kept` now says whether a spool was read.
 
-The first version had three faults, which the simulator and an outside tester found within the hour.
+The first version had four faults, which the simulator and an outside tester found within the hour.
 
 | fault | mend |
 | --- | --- |
 | The library's own spool could be announced between `Lost` and `Resumed`. | It follows `Resumed`, unless the instance has stayed a twin for 1 s. |
 | After a machine was given up, a twin released 538 messages from the older copy, and the woken owner got those again among its 1,460 last copies. | `Kept` brings the names that are released. How far the copy had offered would not do, since it also holds messages that were offered only later. |
+| An instance was paused with its own spool unread, and its twin released the same messages from the pair's. | It goes on asking while it has one, and after a silence reads only once it has an answer. |
 | A gateway's `Down` that waited in the library stood ahead of the notices that were held back, and did not say so. | Each `Down` that still waits is marked. One that the application has already received cannot be. |
 
 **What it costs.** While a machine is away, a program hears of its failed sends only when that is back or given up. If the process ends meanwhile, its unaccepted sends go with it, and so do its last copies if that machine's disk is lost too. The `Down` has warned of both.

@@ -90,7 +90,7 @@ void LastCopies::Doubt() {
 
 void LastCopies::Flush(Instant now, Link* primary) {
   const bool holds_loss = inbox_.losses_waiting() > 0 && are_held();
-  if ((!holds_loss && batches_.empty()) || now < ask_at_ || silences_.is_silent() || primary == nullptr) return;
+  if ((!holds_loss && empty()) || now < ask_at_ || silences_.is_silent() || primary == nullptr) return;
   const Question due{primary, primary->generation(), silences_.count()};
   if (std::exchange(question_, due) == due) return;
   ask_at_ = now + kBetweenQuestions;
@@ -101,6 +101,7 @@ void LastCopies::Flush(Instant now, Link* primary) {
   for (const Batch& batch : batches_) {
     if (!batch.is_shared) question.in_doubt.push_back(batch.lineage);
   }
+  for (const Spool& spool : spools_) question.in_doubt.push_back(spool.lineage);
   if (primary->role().revision < frame::AskKept::kRevision)
     return OnAnswer({.number = question.number, .is_final = true});
   AppendRecord(primary->output(), question);
@@ -110,6 +111,8 @@ void LastCopies::OnAnswer(const frame::Kept& answer) {
   if (!question_ || answer.number != questions_) return;
   const uint64_t silences = std::exchange(question_, std::nullopt)->silences;
   std::erase_if(batches_, [&](Batch& batch) { return Decide(batch, answer); });
+  FilterSpools(answer);
+  spools_sure_since_ = silences;
   if (!are_held()) return;
   bool is_decided = true;
   for (auto loss = WaitingLosses(); loss != losses_.end(); ++loss)
@@ -118,6 +121,15 @@ void LastCopies::OnAnswer(const frame::Kept& answer) {
   inbox_.FlagLostMessages();
   sure_since_ = silences;
   patient_until_ = kNever;
+}
+
+// The reader of the pair's spool does not wait for an instance that is silent or has hung.
+void LastCopies::FilterSpools(const frame::Kept& answer) {
+  for (const mailbox::ReleasedNames& names : answer.released) {
+    if (std::ranges::count(spools_, names.lineage, &Spool::lineage) == 0) continue;
+    for (const auto& [tags, tsns] : names.messages)
+      inbox_.had().Add(NameOf(names.lineage, tags, tsns), tsns.last.value);
+  }
 }
 
 // A reading leaves out the reader's own sends, unless the library leaves those to it.

@@ -32,6 +32,7 @@ class LastCopies {
   void OnAnswer(const frame::Kept& answer);
 
   bool are_held() const { return !sure_since_ || !silences_.AreNoneSince(*sure_since_); }
+  bool are_spools_held() const { return !silences_.AreNoneSince(spools_sure_since_); }
   bool empty() const { return batches_.empty() && spools_.empty(); }  // apart from those in the inbox
   std::deque<Spool>& spools() { return spools_; }
 
@@ -54,6 +55,7 @@ class LastCopies {
   class Finding;
 
   void Doubt();
+  void FilterSpools(const frame::Kept& answer);
   auto WaitingLosses() const { return losses_.cend() - static_cast<ptrdiff_t>(inbox_.losses_waiting()); }
   Finding Find(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance);
   // Each returns false if it must wait for a later answer.
@@ -64,6 +66,7 @@ class LastCopies {
   const Silences& silences_;
   std::deque<LostOwnership>& losses_;
   std::optional<uint64_t> sure_since_;  // a count of silences
+  uint64_t spools_sure_since_ = 0;      // likewise
   std::optional<Question> question_;
   uint32_t questions_ = 0;
   Instant ask_at_ = kLongAgo;

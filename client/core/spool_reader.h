@@ -31,7 +31,7 @@ class SpoolReader {
   void Flush(Instant now, std::span<Link> links, Session& session, bool reads);
   bool wants_flush() const { return has_new_release_ || wants_blocks(); }
   // While the ownership is in doubt, Read gives nothing.
-  void Hold(bool held) { is_held_ = held && !pass_.is_own; }
+  void Hold(bool held) { is_held_ = pass_.is_own ? last_copies_.are_spools_held() : held; }
   // Its log may or may not have the open releases. Only to record them again gives a true answer.
   void OnLineageEnded(RequestNumber accepted);
   void OnOwnershipEnded();

@@ -238,6 +238,31 @@ TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
   EXPECT_THAT(Read(), IsEmpty());
 }
 
+TEST_F(SilentOwner, DoubtsItsOwnSpoolAfterAnotherSilence) {
+  const Bytes older = a().replica->log;
+  a().replica->Arrive(id, "two");
+  Run();
+  WakeWithoutTheOldPrimary();
+  owner.Drain();
+  EndTheWait(older);
+  owner.Drain();
+  Run();
+  ASSERT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
+  owner.silent = true;
+  application = &StartOwner({.auto_commit = false});
+  Run(2s);
+  application->Drain();
+  ASSERT_THAT(Read(), Contains("one"));
+  Release();
+  Wake();
+  std::vector<client::Event> events;
+  EXPECT_EQ(owner.core.ReadSpool(events, 9), Status::kTimedOut);
+  Run(1500ms);
+  application = &owner;
+  owner.Drain();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two"));
+}
+
 // The older copy that is sealed has offered "one", holds "two", and lacks "three".
 TEST_F(SilentOwner, GetsNoLastCopyThatItsTwinHasReleasedFromAnOlderOne) {
   const Bytes older = Strand({"two"});

@@ -62,6 +62,30 @@ TEST_P(Receive, OnlyABusyPeersSackWaitsForCompany) {
   EXPECT_EQ(peer.Take(), Lines{"SACK 105"});
 }
 
+TEST_P(Receive, SackWaitsForTheAnswerOnlyWhileAnswersComeAtOnce) {
+  Connect();
+  MaybeHandOver();
+  uint32_t requests = 0, answers = 0;
+  const auto packets_for_request = [&](bool is_answered) {
+    gateway.Advance(100ms);
+    peer.Take();
+    peer.Send(peer.Data(++requests, "request"));
+    gateway.Advance(3ms);
+    Send(is_answered ? 1 : 0);
+    answers += is_answered;
+    const bool is_sacked = !peer.Take(kSack).empty();
+    const size_t packets = peer.taken.size();
+    peer.Send(peer.Sack(answers));
+    gateway.Advance(9ms);
+    EXPECT_TRUE(is_sacked || !peer.Take(kSack).empty());
+    return packets;
+  };
+  for (int count = 0; count < 6; ++count) packets_for_request(true);
+  EXPECT_EQ(packets_for_request(true), 1u);
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(packets_for_request(false), 0u);
+  EXPECT_EQ(packets_for_request(true), 2u);
+}
+
 TEST_P(Receive, AnExtendedDelayTakesInQuieterPeersAndStillEnds) {
   Connect();
   MaybeHandOver();

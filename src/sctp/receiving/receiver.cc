@@ -130,6 +130,7 @@ void Receiver::OnPacketEnd(Bundler& bundler) {
 
 void Receiver::Flush(Bundler& bundler, bool data_follows) {
   gap_sacks_this_turn_ = 0;
+  if (data_follows) delay_.OnDataSent(context_.now);
   if (hole_watch_.Check(tcb_, context_.now)) {
     context_.counters.neglected_holes += hole_watch_.hides_gaps();
     sack_due_ = true;

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "node/load_controller.h"
+#include "flow/pace.h"
 
 namespace hitless::host {
 namespace {
@@ -62,7 +62,7 @@ void Intake::ReadSocket() {
   do {
     more = source_.read(space_, [this](auto datagrams) { sctp::SortedPackets::ReadAll(datagrams, handler_); }) ==
            ReceiveSpace::kSlots;
-  } while (more && (mode_ == Mode::kPolled ? ++reads < kReadsInPoll : loop_.has_time(node::TurnShares::kPackets)));
+  } while (more && (mode_ == Mode::kPolled ? ++reads < kReadsInPoll : loop_.has_time(flow::TurnShares::kPackets)));
   // A socket that the last read has just emptied would never be reported ready, to say so.
   left_since_ = more && HasInput(source_.descriptor) ? Now() - source_.age_of_latest() : kNever;
 }
@@ -77,7 +77,7 @@ void Intake::ReadBatches() {
     auto batch = std::move(taken_.front().packets);
     taken_.pop_front();
     unread_bytes_ -= MemoryOf(*batch);
-    if (!handler_(std::move(batch)) || !loop_.has_time(node::TurnShares::kPackets)) break;
+    if (!handler_(std::move(batch)) || !loop_.has_time(flow::TurnShares::kPackets)) break;
   }
   left_since_ = taken_.empty() ? kNever : taken_.front().arrived_at;
   if (!taken_.empty()) bell_.Ring();

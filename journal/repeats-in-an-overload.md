@@ -33,6 +33,9 @@ For four seconds the primary then read neither its own sockets nor the applicati
 
 We did not measure the two last changes apart. The first row is of an earlier commit, so others' savings lie between too.
 
+With both changes, three cores with cards, 45% stolen and a power cut carried 199,000 of 300,000 a second. The longest gap was 1,067 ms, and none ended.
+On one core with half of it stolen, 229 still ended, and the rig's own cores were full.
+
 ## Reading ahead, which lost
 
 The commit "Try reading ahead and dropping the peers' repeats" has it. Once packets had waited 100 ms for 300 ms, the node read everything into its own queue. A repeat of a packet that still waited was dropped, every fifth drew a COOKIE ACK, and heartbeats were answered at once.
@@ -54,6 +57,16 @@ Two cores a gateway, 7,000 associations, 4 s each, on an idle EPYC, in one run e
 | --- | --- | --- | --- | --- | --- |
 | carried | 349 | 441 | 454 | 461 | 448 |
 | longest gap, ms | 244 | 517 | 498 | 537 | 533 |
+
+The final build, on twelve cores of a shared machine, with `tools/speed.py overload=400 overload=600`:
+
+| offered | 400 | 600 | 800 | 1,200 | 2,000 | 3,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| carried | 399 | 572 | 575 | 569 | 588 | 572 |
+| longest gap, ms | 250 | 516 | 471 | 749 | 652 | 801 |
+
+The known stalls of the simulator are as they were: `slow-cores` failed 11 seeds of 60 before these changes, and with the reading ahead `chokes` failed 4 of 50 and `thin-link` 3 of 16. All still fail in the final build.
+`crowd`, `full-core` and `burst` offer more than can be carried in 3 s, which no policy mends.
 
 ## Equal shares
 

@@ -9,6 +9,8 @@
 namespace hitless::node {
 
 struct Config : log::Config {
+  Config() = default;  // GCC 12 finds false errors in the initialisation of an aggregate that has a base.
+
   sctp::Config sctp;
   pair::Digests digests;
   unsigned shards = 1;

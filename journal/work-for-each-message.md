@@ -72,6 +72,7 @@ We tried other rules, in one run each of `ten=800` on the Xeon. They and the tra
 The disk was shared, so one run each does not prove them worse. It shows no gain. We had guessed that a loop which sends holds up the next round while workers sleep.
 
 Both bad runs, and every saturated one, had two or three times as many steps of sending, of 17 µs in place of 150. A system call ends where the socket changes, and under stress packets leave from both service addresses. So a round of a send queue is now grouped by our address.
+That cause is inferred from the code, and the gain was not timed by itself. Afterwards one run of `ten=600,cut` on the Xeon took 5.7 µs a message before the cut, where the first runs had taken 7.0. Its p99 was 52 ms, and its longest wait 412.
 
 With a busy loop on one of the primary's six cores, `ten=600` on the EPYC had no takeover, and a p99 of 109 ms. With 5% of the primary's cores stolen and 11% of the standby's, one run on the Xeon had a p99 of 912 ms.
 
@@ -79,5 +80,6 @@ With a busy loop on one of the primary's six cores, `ten=600` on the EPYC had no
 
 1. **A visit to an association fetches about 26 lines,** and a message makes 2.3 visits. The prefetches take a sixth of the shards' time. A steady association could do with eight, if its hot fields were one structure and `PeerGroup` were shared.
 2. **Six cores are 88% busy at saturation, and three are 98%,** so the ratio of their capacities is 1.6 and not 1.8. The workers run dry while the loop works alone and a large batch waits for its commit.
+   Half of the forks' time there is in `MakeRoomToDeal`, which seals and releases nothing. To end the turn at that limit instead would save a fork in each turn. It was not tried.
 3. **The p99** was 14 to 25 ms in the Xeon's steady seconds. The rest came in spells, with a slow sync or after the step of the load. The EPYC is 82% busy at that rate, and its median alone is 18 ms.
 4. **GCC 12's `std::ranges::copy` copies bytes one by one** between a span and a pointer. It made the first exchange in place slower than what it replaced.

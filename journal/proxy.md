@@ -69,7 +69,7 @@ Doubts are now dropped too, from the moment at which the backend sheds its peers
 
 ## A second reading
 
-Someone who had not written the proxy read it, and its simulator's excuses, for ways to lose a message or a call. Each find has a test in `tests/proxy/bridge_test.cc`, and most have a mutant.
+Someone who had not written the proxy read it, and its simulator's excuses, for ways to lose a message or a call. Each find has a test in `tests/proxy/bridge_test.cc`, and most have a mutant. The simulator's 200 seeds miss that of the quick restart, which only its scripted test catches.
 
 **A forced drain lost messages in silence.** The guide advised `drain --force` for a program that hangs. Its kernel completes our SHUTDOWN with the messages unread, and the proxy took that for delivery.
 The simulator could not see it, since it counted as read whatever a living program still held at the end of an association. It now stops a backend that has been left, and hangs half of those first.
@@ -102,7 +102,52 @@ A standby that was paused for 1.2 s sent the refusal of an INIT after the primar
 | Refusals leave only by the primary. | Without adoption they would come from an address that the peer has not dialled, and it would ignore them. |
 | An INIT that the mate may yet refuse stays refused. | Chosen. The peer dials again with a new tag, as it would have if the refusal had been on time. The primary forgets a refusal 1 s after it, if its standby is then in sync. |
 
-A primary can likewise be paused between its look at the lease and its send, and its successor knows nothing of that refusal. Only the fence stops it. Without one, 1 seed of 8,000 showed it.
+A primary can likewise be paused between its look at the lease and its send, and its successor knows nothing of that refusal. Only the fence stops it. Without one, 1 seed of 8,000 showed it (`--class proxy --seed 1914` at c944c324).
+The network can also deliver a refusal late, as it can to any SCTP endpoint (`--seed 4844 --shards`). To let every refusal bind for some seconds would mend that, by dropping `leaves_by_mate`. We have not tried it, for fear of peers and scripted tests that use one tag again.
+Seed 2112 fails in the simulator's own backend, which takes a late cookie of its killed process for a wrong one.
+
+### Speed
+
+`tools/speed.py proxy=N` on a second machine of 32 cores, with 2,000 associations, at 91948afe and c944c324. Its host took cores away in several runs, and those are in brackets.
+
+| messages a second, cores | median, ms | p99, ms | µs a message, on the primary |
+| --- | --- | --- | --- |
+| 60,000 without the proxy, 4 | 2.5 to 2.8 | 4.7 to 5.5 | 21 to 23 |
+| 20,000, 4 | 4.6 to 5.6 | 7.5 to 9.4 | 62 to 69 |
+| 60,000, 4 | 9.8 to 10.6 (11, 38) | 15, 26, 28 (71, 854) | 35 to 37 |
+| 60,000, 6 | 9.3, 9.8 (37) | 20, 25 (1,762) | 37, 39 |
+| 100,000, 6 | 15 | 40 | 30 |
+| 140,000, 6 | 30 | 77 | 23 |
+| 180,000, 6 | 28, 39 | 42, 2,466 | 19 |
+| 220,000, 6 | 80 | 2,013 | 17 |
+
+The worst stalls at a power cut at 60,000 were 134, 217 and 241 ms (3,583 and 4,881). The first of those two had a quarter of its cores stolen. The second had 2% in the part that was watched, so **it is not explained.** Nor is one run at 30,000 with a median of 1.7 s.
+Two runs never ended, with messages missing, while the host stole much. A pause of 1.5 s of both gateways gave the same picture here: the carrier peers abort, and the drill does not count what the proxy lists. No association that lived lacked a message.
+
+The plain relay (`proxy=N,baseline`) has one receiving thread. It carries 15,000 a second with a p99 of 1.2 ms and 41 µs a message, and collapsed at 20,000 in three runs of three. At 10,000 it takes 52 µs and 1.1 ms, and the proxy 79 µs and 5.9 ms. Those two rates ran on the shared machine.
+
+**Why the p99 misses.** A message makes two trips through the loop, the link and a disk, each at twice the rated load. One trip at that load has a p99 of 11 ms. The proxy's own thread takes a quarter of a core.
+
+| tried | result |
+| --- | --- |
+| Input gathers for 0.5 or 0.25 ms in place of 1.5 | The median falls by about 1 ms, and the p99 stays. The loop goes from 76% to 86%. |
+| No copies (`retain_ms = 0`) | The same median and cost. |
+| Six cores | The same, since the loop is the limit. |
+
+What is left is a cheaper turn of the loop, or to give the proxy its messages before their commit, since its own follows in the same log. By our estimate the second saves a third. It would be a special case in the mailbox, and a deposed proxy must then never reach the new primary.
+
+### What must hold
+
+| must hold | verdict |
+| --- | --- |
+| osmo-stp, freeDiameterd and Kamailio through a power cut, a switchover and a kill | **Held:** `proxy_servers`. |
+| Two AMFs of Open5GS, with UERANSIM | **Held:** 36 of 36 UEs on one NG Setup, in one run. |
+| `tests/promises` judges both legs, and the drill has a workload | **Held:** `proxied.py` passed over UDP. Over IP its one finding was the last message of a killed backend, which that had sent and not yet logged. |
+| The rated load with a p99 under 10 ms | **Missed:** 15 to 28 ms. It holds at a third of that load. |
+| Under 500 ms through a power cut | **Held in three runs of five,** as above. |
+| The highest rate, and the cost | 140,000 a second on six cores, and 180,000 in one run of two. The plain relay's is below 20,000. |
+| A newcomer has a pool in ten minutes | **Not run** with a newcomer. `test_pools.py` begins at `hitless init`. |
+| A bad pool is refused with its line and the remedy | **Held,** for 28 variants of the file and 26 mistakes by hand. A backend on the loopback was accepted, and one remedy named the wrong table; both are mended. A subnet's broadcast address is still accepted. |
 
 ### The tests that had changed
 

@@ -5,7 +5,8 @@ One machine cannot say: it carries 300 pairs only with five associations each, a
 So: on separate machines with cores to spare, do 300 pairs of 2,000 associations, on three members of etcd with passwords, roll from 8d79fdb8 without a dropped call,
 lose the site that has all the primaries and etcd's leader with no wait over 1.5 s, and say "protected" within a minute of its return?
 
-**The answer so far.** The stalls go with the hosts. But the site's return swamped etcd for good, and that was us.
+**The answer so far.** Most stalls go with the hosts. Two faults were ours, and are mended: the site's return swamped etcd for good, and a successor waited 2 s for a predecessor that had given way and died.
+No run has yet met the 1.5 s.
 
 ## The rig
 
@@ -64,3 +65,27 @@ A read was given up after 2 s, and took its connection along. So once etcd was t
 | and the next member is asked only after twice the latest wait | | 61 |
 
 The last was left out. One slow answer would then delay the question on which a takeover rests, and it helps only beyond three times the guide's size.
+
+The patience first doubled the time until a restored cluster got a new login, since a stale token looks like slowness. A failure now counts as slowness only if the member has answered nothing meanwhile,
+and a token is doubted at its first failure. The table is from before that.
+
+## The second run, on 26448efd
+
+It had five gateways to a machine and the peers of three pairs, on 234 machines, and the cut came at 96 s. The host took 13% from the median machine, and 61% from the worst. All 300 primaries were in the lost site.
+
+| | |
+| --- | --- |
+| messages; lost, repeated or out of order | 79 million; none |
+| the roll | no call dropped, and no step refused |
+| takeover, from the order to cut: median, 99 in 100 | 1.28 s, 3.7 s; the order took 2.6 s to reach every machine |
+| worst wait at the cut: median, nine in ten | 0.67 s, 1.30 s; **22 pairs were over 1.5 s** |
+| associations that ended | **161, in 11 pairs** |
+| protected after the return | all, in 29 to 42 s |
+
+One pair at the rated load was up to 122 s behind from the roll on. Its peers' machine lost up to 91% of a second. Another waited 7.4 s after the cut, with 70%.
+
+**The 11 pairs were our fault.** The site went dark unevenly, and their primaries lost the peers a moment before the link. So they gave way by a switchover, and then fell silent. Each successor took 2.0 to 2.3 s to drop its new standby, and served nobody meanwhile.
+That is five times `suspect_after_ms`, the handicap of a node that no peer has answered. The peers can be asked only under the lease, which it had had as the standby, but a change of role forgot their answers.
+They now stand for as long as the same silence lasts, and a standby that the record has named primary goes on asking: `Pair.PeersAnswerOutlastsASwitchoverFromAPrimaryThatFallsSilent`. **That has not run on the fleet.**
+
+A twelfth pair had the same history, and only stalled. Of the 10 other pairs over 1.5 s at the cut, five shared one gateways' machine, which lost up to 66% of a second. Nobody has traced the rest.

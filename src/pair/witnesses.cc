@@ -15,9 +15,7 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   // The same trouble can take away the lease or the address. What the peers said before that must then stand.
   const Instant asked_since = testimony.can_probe ? called_at_ : first_called_at_.value_or(called_at_);
   if (testimony.peers_proven_at >= asked_since) awaits_peers_ = false;
-  if (doubt_ == Doubt::kNone && context_.watch.now() - context_.mate.since_round_trip() > called_at_) {
-    first_called_at_.reset();
-  }
+  if (doubt_ == Doubt::kNone) ForgetCallsIfInTouch();
   if (testimony.application_proven_at >= called_at_) awaits_application_ = false;
   holds_address_ = testimony.holds_address;
   if (!accusing) return accusing_since_.reset();
@@ -31,8 +29,13 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
 void Witnesses::Dismiss() {
   watching_ = false;
   doubt_ = Doubt::kNone;
-  first_called_at_.reset();
+  ForgetCallsIfInTouch();
   accusing_since_.reset();
+}
+
+// One silence can outlast a role, and so must the answers that were given in it.
+void Witnesses::ForgetCallsIfInTouch() {
+  if (context_.watch.now() - context_.mate.since_round_trip() > called_at_) first_called_at_.reset();
 }
 
 Witnesses::Doubt Witnesses::FindDoubt() const {

@@ -61,6 +61,7 @@ class Witnesses {
 
   Doubt FindDoubt() const;
   void Call(const Testimony& testimony);
+  void ForgetCallsIfInTouch();
   Duration handicap() const;
   Duration UntilSilence() const;
   Duration accusing_for() const { return context_.watch.AwakeSince(*accusing_since_); }

@@ -142,6 +142,19 @@ TEST_F(Pair, PeersAnswerStandsWhenTheTroubleGrowsAndTheNodeCanAskNoMore) {
   EXPECT_FALSE(AWaitsForB());
 }
 
+// As when a site goes dark bit by bit. The successor can ask the peers only under the lease that it had as the standby.
+TEST_F(Pair, PeersAnswerOutlastsASwitchoverFromAPrimaryThatFallsSilent) {
+  a_->peers_answer = b_->peers_answer = true;
+  ASSERT_EQ(a_->membership.primary()->RequestSwitchover(), std::nullopt);
+  while (world_.store.record->primary != b_->membership.self()) Run(1ms);
+  a_->running = false;
+  b_->arbiter.ReadSoon();
+  b_->probes_until = world_.now + 4 * b_->config.heartbeat_interval;
+  Run(3 * b_->config.suspect_after);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  EXPECT_FALSE(world_.store.record->standby);
+}
+
 TEST_F(Pair, PeersAnswerDoesNotStandForALaterTrouble) {
   a_->peers_answer = b_->peers_answer = true;
   Flip(b_->heard_on_link, 60ms);

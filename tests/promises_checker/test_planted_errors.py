@@ -21,7 +21,7 @@ from rig import FROM_SPOOL, RECEIVE, RECORD, UP  # noqa: E402
 Record = collections.namedtuple("Record", "time id aux conn len hash stream flags type name", defaults=[0] * 10)
 SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, LOST, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 10, 11, 13
 OPENING, RULE_BROKEN, SPOOL_RELEASED, EXITED_IN_ORDER, COMMIT_SEEN, WRITE_SEEN = 21, 24, 25, 26, 27, 28
-WIRE_ACK, SPOOLED = 14, 18
+WIRE_ACK, SPOOLED, SPOOL_END = 14, 18, 19
 MAYBE_SEEN, LATE, NEVER_SENT, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 16, 32
 WHOLE_MESSAGE, FROM_GATEWAY = 3, 64
 CRASHED, STOPPED = 1, 2
@@ -316,7 +316,8 @@ def test_a_relayed_send_comes_back_to_its_sender_too_only_at_a_loss(sender, hold
 @pytest.mark.parametrize(
     "is_relayed, then, is_lost",
     [(True, "dies", False), (False, "dies", True), (True, "is told", False), (True, "lives", True)]
-    + [(False, "is warned and dies", False), (False, "is warned", True)],
+    + [(False, "is warned and dies", False), (False, "is warned", True), (False, "dies, and another is warned", True)]
+    + [(True, "reads the spool and dies", True), (False, "is warned, reads the spool and dies", True)],
 )
 def test_an_unaccepted_send_may_wait_for_the_seal_only_if_it_is_relayed_or_that_is_told(is_relayed, then, is_lost):
     run = Run()
@@ -325,13 +326,18 @@ def test_an_unaccepted_send_may_wait_for_the_seal_only_if_it_is_relayed_or_that_
         run.resume(log, hash=1)
     sender = "worker2" if is_relayed else "worker1"
     number = (1000 + int(sender[-1])) << 40
+    run.message("peer", SEND, 1)
+    run.message(sender, RECEIVE, 1)
     run.message(sender, SEND, number)
     run.add(sender, COMMIT, aux=1)
     for log in "worker1", "worker2":
         run.add(log, LOST)
     if "is warned" in then:
-        run.add(sender, DOWN, aux=6, flags=SENDS_MAY_BE_MISSING)
+        run.add("worker2" if "another" in then else sender, DOWN, aux=6, flags=SENDS_MAY_BE_MISSING)
     run.resume(sender, hash=1, flags=FRESH)
+    if "reads the spool" in then:
+        run.add(sender, SPOOLED, name=LINEAGE)
+        run.add(sender, SPOOL_END, aux=8)
     if then == "is told":  # No commit follows before the next generation.
         run.message(sender, SEND_FAILED, number, flags=MAYBE_SEEN)
     if "dies" not in then:

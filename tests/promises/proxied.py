@@ -215,13 +215,22 @@ def is_confirmed(id_: int, wire: np.ndarray) -> bool:
     return False
 
 
+def without_unlogged(arrivals: list[tuple[int, Message]], sent: dict[int, Message]) -> list[tuple[int, Message]]:
+    """A backend logs a message after it has sent it, so one that is killed may have sent one more, once."""
+    last_ids = {id_ >> 32: id_ for id_ in sorted(sent)}
+    last_lives = {life >> 8: life for life in last_ids}.values()
+    next_ids = {id_ + 1 + (id_ % 256 == 0) for life, id_ in last_ids.items() if life not in last_lives}  # as in peer.cc
+    times = collections.Counter(id_ for id_, _ in arrivals if id_ in next_ids)
+    return [(id_, arrival) for id_, arrival in arrivals if times[id_] != 1]
+
+
 def judge(folder: Path, troubles: list[Trouble], listed: set[int]) -> list[str]:
     peers = np.concatenate([read(path) for path in folder.glob("peer*.rec")])
     backends = np.concatenate([read(path) for path in folder.glob("backend*.rec")])
     verdict = Judge(troubles)
     inbound, outbound = dict(messages_in(peers, SEND)), dict(messages_in(backends, SEND))
     unread = verdict.follow("inbound", inbound, messages_in(backends, RECEIVE))
-    unsent = verdict.follow("outbound", outbound, messages_in(peers, RECEIVE))
+    unsent = verdict.follow("outbound", outbound, without_unlogged(messages_in(peers, RECEIVE), outbound))
     findings = verdict.findings
     findings["inbound: a message is neither read nor listed"] = len(unread.keys() - listed)
     # A backend that dies takes with it what the pair has not confirmed.

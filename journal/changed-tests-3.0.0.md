@@ -121,11 +121,11 @@ The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `t
 
 In one run of 18, the Diameter server of `tests/proxy/backend.py` crashed with a broken pipe, as it answered a relay that the test had just killed. It now drops that answer. `proxy_servers` asserts what it did, and still demands an answer to every request. [It is checked](proxy.md#the-tests-that-had-changed).
 
-## The slow peer's wall (not yet checked by another)
+## The slow peer's wall ([checked](#the-check-of-those-since-44c6f1a5))
 
 `test_slow_peer_is_told_from_a_prompt_one_also_by_the_next_primary` failed once in 28 runs. Its wall let DATA through behind an AUTH and an ASCONF, so the queue could drain. It now drops those packets too. The assertions are the same.
 
-## The proxy's simulator (not yet checked by another)
+## The proxy's simulator ([checked](#the-check-of-those-since-44c6f1a5))
 
 A backend that the proxy has left now loses what it has not read, and a quarter of the backends reject checks. Both are stricter. A peer may outlive its leg only if its backend rejects checks, or was sent a packet after its end. That is stricter on a noisy wire, and looser for an ABORT that is lost with the primary's power.
 
@@ -134,12 +134,12 @@ A backend that the proxy has left now loses what it has not read, and a quarter 
 - `sim.keeps_the_standby_and_the_3_s_through_surges` is **weaker**: it now expects seed 40 to stall a send for 3,035 ms, and still judges the other 129. The link has 8 Mbit/s, and the peer a window of 8 KiB. Its SACKs go to the standby's address since DATA keeps its source,
   and one round of them had no effect for 300 ms. The cause is not traced further. Seeds 131 to 280 pass.
 - The tests of the old rings went with them: a VLAN's frames, an interface that was down, and the fence for whole frames. The drill `packet-rings` is gone too, since every drill now has rings.
-- `test_set_aside_messages_and_retained_reads_are_all_exported` now accepts the status 1 from `mailbox export`, if that names the spools of the ended lineage. It demands the same messages. Nobody else has checked this.
+- `test_set_aside_messages_and_retained_reads_are_all_exported` now accepts the status 1 from `mailbox export`, if that names the spools of the ended lineage. It demands the same messages, and is [checked](#the-check-of-those-since-44c6f1a5).
 - `DeferredBytesKeepTheirPlaceAndAreDestroyedByTheOwner` is now `...AndNoneOutlivesItsFinishing`. Any thread may destroy them now, so it demands instead that none is left after each `FinishDeferred`.
 
 ## A silent owner waits for the seal, and spares have longer names
 
-Nobody else has checked these yet.
+They are [checked](#the-check-of-those-since-44c6f1a5).
 
 - The simulator's ledger is **weaker** in one rule: a living writer's send is settled if another instance has released its notice from a spool. It used to demand that the writer got it too, which [is a repeat](sends-in-doubt.md#a-silent-owner-waits-for-the-seal).
   It is stricter in two: no committed notice comes back to any writer, and no committed message comes ahead of a `Lost`, unless a disk was harmed or a machine given up.
@@ -151,12 +151,37 @@ Nobody else has checked these yet.
 ## One builder of sites
 
 The sites of `tests/client`, `tests/disks`, `tests/exec_pair` and `tests/stored` derive from `tests/sites.py`. No assertion, workload or limit of a test has changed.
-A command or a kill that had no limit now fails after 20 or 30 s. The arbiter's key in `tests/disks` is made once, and not at each start. Nobody else has checked this yet.
+A command or a kill that had no limit now fails after 20 or 30 s. The arbiter's key in `tests/disks` is made once, and not at each start. It is [checked](#the-check-of-those-since-44c6f1a5).
 
 ## Overload again
 
-Nobody else has checked these yet. [The journal](repeats-in-an-overload.md) has the reasons.
+They are [checked](#the-check-of-those-since-44c6f1a5). [The journal](repeats-in-an-overload.md) has the reasons.
 
 - **The lean peer's congestion window grows faster,** as a real stack's does. That makes every workload with `--lean` easier for its busiest associations, `ten-pairs` too.
 - `PeerGainsNothingByHavingMoreAssociations` again looks after 3 s, `SacksAreDelayedWhere*` again demands under 40 ms, and `PeerThatLeavesOurDataUnanswered*` again checks that the window narrows.
 - `RequestsYield*` is still weaker than in 8d79fdb8: requests keep a seventh, and not a third, until their sends are 100 ms behind.
+
+## The check of those since 44c6f1a5
+
+A tester who had written none of them read the diff of `tests/` and `drill/` since that commit, and three older changes. It ran no mutant, and only the tests that it changed itself.
+
+| change | verdict |
+| --- | --- |
+| `check.cc`: an unaccepted send may die with its process | **It was weaker than the design needs, and is tightened.** A kill at any later time excused the send, and so did a warning that another instance had got. Now the sender's own `Down` must have warned, and it must not have read that lineage's spool. Three new histories fail the former rule. Even that one had [found a bug](breaking-the-last-copies.md). |
+| `check.cc` in 30fc0f75 | Sound, but its excuse for a relayed send had the same gap, which is closed too. `IsReturnedAfterALoss` takes any later notice of a process that was once told `Lost` as needing no commit. That is wider than the guide, though only for that process's own earlier sends. |
+| The simulator's ledger | **It was weaker than its list says, and is tightened.** Any release settled a living writer's send, even the writer's own. Now the send must be relayed, or from before a deposition, or a `Down` must have warned. The two stricter rules are as listed. |
+| A twin may be told of its library's own spool | Sound. The guide says so. |
+| The simulator's hosts receive for 50 ms more | Faithful. `AddressKeeper` waits 50 ms at least, and the model counts from an earlier moment. |
+| `test_diameter.py` | As strict: the successor must read the request in either order. A run now plays only one of the two, and does not say which. |
+| `tests/sites.py` | As strict. `redundant` falls back to `protected` only where the field is missing. `tests/stored` now kills several processes at once, and not in turn. |
+| The lean peer's window | **It is what a real stack does.** Linux and usrsctp refill the window after each SACK, so flight plus queue is what they would compare, and it still grows by one packet at most for each. It remains easier than they are in two older ways: no limit on a burst, and no decay while idle. Figures with `--lean` from before fed65c3d do not compare with later ones. |
+| The status 1 of `mailbox export` | As strict for the messages. The status is only held against the complaint, so either passes, and this test no longer shows that a plain export succeeds. |
+| Overload's unit tests | The three that were weaker are as in 8d79fdb8 again. `RequestsYield*` is still weaker, as listed. **In no list:** `ApplicationsWaitBeforePeersDo` needs a wait of 10 ms and not 5, and `WhatHasBeenMade*` 20 turns and not one. None is a fault test. |
+| `SacksWaitLonger*` | **In no list, and weaker by design:** 45 ms more and not 15. It no longer bounds the sum of that and the linger. |
+| The slow peer's wall, the surges' seed 40 | Stricter. |
+| The proxy's simulator | As listed. Any packet after a backend's end sets the excuse, also on a clean wire, so it is wider there than a lost ABORT. A backend that rejects checks has a weaker promise, which `proxy.md` states. |
+| `DeferredBytes*`, `*WhileTheOldPrimaryIsAway`, the spares' names | As strict, or stricter. |
+| **In no list:** `VethChecksums.*`, `Barrier.*`, `HugePages.*`, `compatibility_test.cc`, the mutants' paths | The same assertions on new interfaces. The link's type 13 was never released. |
+| **In no list:** the judge's `cpu_us_per_message` | It is now that of each moment's primary, and not of the busier machine. That is higher across a takeover, and so fairer. |
+
+The tester's own changes, **which nobody else has checked:** the two tightenings above; `app.cc` reads its library's own spool while it is no owner; and `proxied.py` lets a killed backend have sent, once, the one message that it had yet to log.

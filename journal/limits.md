@@ -98,13 +98,14 @@ It also has a price. B throws its state away at its next `Resumed`, and the chec
 
 ## Two twins both keep one message
 
-The owner has a message in its library and is paused. When it wakes, the lineage has ended, and it commits.
+The owner has a message in hand and is paused. When it wakes, the lineage has ended, and it commits.
 
 1. Meanwhile a twin took over, and committed the message. Every gateway that knew of that is lost.
 2. There was no twin, and the library has the last copy.
 
 The owner receives the same frames, as `PausedOwner.*` shows by running both. To refuse the commit, or to withhold the message, loses it in the second history. A lease tells it only that it *may* have a successor.
 So `Commit` succeeds, and `AwaitAcceptance` says `kStateLost`. An application that acts only on accepted commits has no repeat here.
+What its library still has [waits for the seal](sends-in-doubt.md#a-silent-owner-waits-for-the-seal). Where the gateway that knew is only away, this is [a choice and no proof](breaking-the-last-copies.md#the-two-limits).
 
 ## A deposed owner reads on in a spool
 

@@ -122,6 +122,7 @@ Seed 2112 fails in the simulator's own backend, which takes a late cookie of its
 | 220,000, 6 | 80 | 2,013 | 17 |
 
 The worst stalls at a power cut at 60,000 were 134, 217 and 241 ms (3,583 and 4,881). The first of those two had a quarter of its cores stolen. The second had 2% in the part that was watched, so **it is not explained.** Nor is one run at 30,000 with a median of 1.7 s.
+Five more cuts on the shared machine, beside other work, stalled for 251, 252, 479, 572 and 1,401 ms, and lost nothing. So four cores leave too little reserve.
 Two runs never ended, with messages missing, while the host stole much. A pause of 1.5 s of both gateways gave the same picture here: the carrier peers abort, and the drill does not count what the proxy lists. No association that lived lacked a message.
 
 The plain relay (`proxy=N,baseline`) has one receiving thread. It carries 15,000 a second with a p99 of 1.2 ms and 41 µs a message, and collapsed at 20,000 in three runs of three. At 10,000 it takes 52 µs and 1.1 ms, and the proxy 79 µs and 5.9 ms. Those two rates ran on the shared machine.
@@ -144,7 +145,7 @@ What is left is a cheaper turn of the loop, or to give the proxy its messages be
 | Two AMFs of Open5GS, with UERANSIM | **Held:** 36 of 36 UEs on one NG Setup, in one run. |
 | `tests/promises` judges both legs, and the drill has a workload | **Held:** `proxied.py` passed over UDP. Over IP its one finding was the last message of a killed backend, which that had sent and not yet logged. |
 | The rated load with a p99 under 10 ms | **Missed:** 15 to 28 ms. It holds at a third of that load. |
-| Under 500 ms through a power cut | **Held in three runs of five,** as above. |
+| Under 500 ms through a power cut | **Missed:** it held in three runs of five on each machine. |
 | The highest rate, and the cost | 140,000 a second on six cores, and 180,000 in one run of two. The plain relay's is below 20,000. |
 | A newcomer has a pool in ten minutes | **Not run** with a newcomer. `test_pools.py` begins at `hitless init`. |
 | A bad pool is refused with its line and the remedy | **Held,** for 28 variants of the file and 26 mistakes by hand. A backend on the loopback was accepted, and one remedy named the wrong table; both are mended. A subnet's broadcast address is still accepted. |

@@ -75,6 +75,7 @@ Both bad runs, and every saturated one, had two or three times as many steps of 
 That cause is inferred from the code, and the gain was not timed by itself. Afterwards one run of `ten=600,cut` on the Xeon took 5.7 µs a message before the cut, where the first runs had taken 7.0. Its p99 was 52 ms, and its longest wait 412.
 
 With a busy loop on one of the primary's six cores, `ten=600` on the EPYC had no takeover, and a p99 of 109 ms. With 5% of the primary's cores stolen and 11% of the standby's, one run on the Xeon had a p99 of 912 ms.
+The last runs on the Xeon shared their cores with compilers of ordinary priority. At 600,000/s their p99 was 1.3 and 5.9 s, and the second carried only half. None had a takeover or a wrong message, and no association ended.
 
 ## What stands in the way
 

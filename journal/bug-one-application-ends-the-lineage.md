@@ -6,7 +6,7 @@ Review: B18. Found by an outside review. Status: mended.
 
 **Cause.** The server took the application's word. It had to take something, because an application may be the only witness of a forgotten commit.
 
-**Fix.** Gateways seal how far a mailbox has got, and which lineage they serve, and the library hands these [vouchers](../docs/application-protocol.md#moving-to-a-new-lineage) back.
+**Fix.** Gateways seal how far a mailbox has got, and which lineage they serve, and the library hands these [vouchers](../src/mailbox/README.md#moving-to-a-new-lineage) back.
 A word ends the lineage only if a voucher bears it out, or if every application says the same. Otherwise it ends only that application's own associations, with "messages may be missing", and is not served.
 
 **Test.** `OneOfTwoApplications.*`, `Refusals.OneApplicationsWordEndsOnlyItsOwnAssociations` and `Vouchers.*` for the liar. For the honest witness, one of two: `Lineages.NodeThatResumesFromAnOldWalIsFoundOut`, `Lineages.OwnerThatHasOnlyReceivedSince*`,

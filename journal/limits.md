@@ -304,3 +304,39 @@ Only to cut every message for the smallest MTU of all would avoid this, and a pa
 ## A worker that leaves a notice holds up a change of shares
 
 [Its own entry](yielding-workers.md) has the proof.
+
+## Every limit with its reason
+
+The manual sums these up for operators. [The challenge](limits-challenged.md) has the attempts to refute them.
+
+| limit | reason |
+| --- | --- |
+| A message is lost if every copy is destroyed, as when the standby fails, and then the primary with its disk. | To go on alone is to acknowledge what only one machine has. |
+| A spool can repeat what a machine that was given up or lost its disk, or an instance that is dead or silent, had committed. | The surviving copy is the same whether or not they had. An instance that is silent may have died before its commit. |
+| A lone primary's ended lineage can go on if the arbiter is put back under its old identity while the mate is away, or a machine is restored with its memory. | Nothing is left that knows of the end, but for the application. |
+| Two twins can both keep the batch that a paused owner had in hand as its lineage ended. That owner gets `kStateLost` from `AwaitAcceptance`. | If the copy that shows its deposition is away, it looks like the last owner. To wait would hold up new calls. |
+| A spool is `damaged` if one machine has lost the end of its WAL, though the other disk may have everything. | [The same is left](closing-the-seal.md#a-lost-last-file-is-damaged-though-the-other-disk-may-have-everything) if the lost part had messages that the other disk had yet to sync. |
+| A worker that sends outside a commit, and leaves an event unconsumed, cannot give up that association. | The send may have answered that event, which must then not come again. Or the answer is still to come, and it must. |
+| A deposed owner can go on reading a spool, though it cannot release it. | It may be paused with the messages in hand. |
+| A lone primary that is cut off from its mate and the arbiter goes on beside the mate's new lineage, if no network carries [the search](../docs/deployment.md#what-to-open-in-a-firewall) and no application reaches both. No message is lost or repeated by that. | It hears the same as if the other two were dead, and the mate hears the same as if it were dead. To stop the one would drop the calls of every lone primary in an outage of the arbiter. To hold back the other would prolong every outage until an operator comes. |
+| `max_deliveries` can set an innocent message aside, as `suspect`. You can feed it back. | An instance that something else kills each time that it has the message looks like one that the message kills, however often that is tried. To set nothing aside lets one message block its share until you come. |
+| An application can let one peer exceed `peer_send_memory`, within its own part of `send_memory`. | A library that ignores the limit sends the same as one whose program has opened the reserve for its last answers. |
+| Under `hitless exec` without a [contract](../docs/exec.md#the-guarantee), messages that were done are in doubt beside those that were not, a held request gets no answer until you feed it back, and one that is held for longer than it is [retained](../docs/exec.md#retained-reads) dies with its program. | A program that has finished a message and one that still holds it can make the same calls. To give it again repeats it in the first, to forget it loses it in the second, and no disk keeps every message for ever. |
+| Without a contract, a planned restart that outlasts `--finish-within` either leaves a hole in a long answer, which is logged, or shuts down the association of a program that writes without end. | Up to any moment the two write the same. To wait for the end of the one is to wait for ever for the other. |
+| Without a contract, a close on the way to a failing exit ends an association of an unknown protocol that the program has dialled. | A daemon that unwinds makes the same calls as a tool that gives up a query, whose next run must not get the late answer. |
+| If a program's effects cannot be seen, the death of `hitless exec` sets aside messages that it had been offered and had not read. | The pair has the same state whether the program had read one or not. A smaller offer would cost a round trip for each message, and still leave one in doubt. |
+| Under `hitless exec` without `--fence-every-send`, a send that has returned is undone if `hitless exec` dies before anyone outside can know of it. | A send that does not wait for the pair has no copy off its machine. Every observer sees what it would have seen had the program died just before the send. |
+| A twin that was paused and replaced can still store a message that it had in hand. That message is set aside, and [`feed` refuses it](../docs/exec.md#retained-reads) until that twin has ended. | It can be paused between any check and its write, so only its store could refuse it. |
+| Under `hitless exec`, the reads of a step are in doubt if it writes more than the gateway takes at once, and the program dies before its receipt. | A part of the output must leave before the step ends, and cannot be taken back. |
+| Under `hitless exec`, several links to one peer from ports that the program does not bind are shut down at each succession. | The successor's calls of `connect` are the same for each, in any order, and a swap would give one link's traffic to another. |
+| Without `stuck_after_ms`, a program that hangs under `hitless exec` is not replaced. | One that waits for its backend makes the same calls for as long. |
+| Under `hitless exec`, messages wait for a successor that is slow to connect, as freeDiameterd sometimes is for 4 s. | That is [its own timer](exec-open-bugs-tried.md#what-has-no-fix), and a relay that lacks a link rejects the messages for it. |
+| An `unconfirmed` close may be one that the peer gave up. | A peer that has forgotten an association answers alike, however it ended. |
+| A peer or an application that ignores the primary can cause hitless switchovers, in the long run one a minute from each machine. | One to which the primary has lost its way gives the same packets. |
+| The verdict is as old as [its checks](../docs/architecture.md#what-protected-means), and light loss shows only after thirty losses. | Until the next test, or in a few probes, a broken machine gives what a sound one does. |
+| If a router begins to refuse a machine's route to its mate's address, that shows only at the next trial, within 63 s by default. `status` gives the last trial's age, and `status`, `doctor` and `drain` make a new one. | BGP acknowledges nothing, and a router without ADD-PATH or BMP names only its best route, so it sends the same whether it has kept or refused a worse one. Only a trial tells, and each diverts live traffic. |
+| The pair stays unprotected for 10 s if a peer that one machine missed falls silent, and its association lives on. | A dead peer looks like one that has only paused. |
+| Behind a peer that takes only one address, a machine stays untested if it may not send from that address, or if nobody may reach it and a hook moves the addresses. | It gets the same silence as one without a route, or with a closed port. |
+| Where a hook moves the addresses, a filter goes unseen if it drops only the packets for the other machine's address. The pair is then only partly protected. | Only a move of the live address could show it, and a hook's move can stall every peer for seconds. |
+| With no association, a filtered port goes unseen if neither machine has ever reached the other's. The pair is then only partly protected. | A sound site may keep them apart. No call is at stake, and the first one is tested at once. |
+| An association fails if its path narrows under a large message, and drops IP fragments too. | A chunk that has been sent cannot be cut again. |

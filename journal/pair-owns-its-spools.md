@@ -78,5 +78,5 @@ One association left 100,000 messages of 600 bytes, a file of 63 MB. A Python pr
 
 ## What is left
 
-Releases outlast their lineage only in its spools, and are [bounded](releases-are-kept.md): see [the limits](../docs/failures.md#limits-of-the-spool). A library of version 1 can be told of a spool only by a refusal, which keeps it from that node for a second.
+Releases outlast their lineage only in its spools, and are [bounded](releases-are-kept.md): see [the limits](../src/README.md#limits-of-the-spool). A library of version 1 can be told of a spool only by a refusal, which keeps it from that node for a second.
 A standby does that if there is one. A switchover now breaks off a reading, which only the loss of a machine did before: what was not released is announced again.

@@ -314,7 +314,7 @@ The manual sums these up for operators. [The challenge](limits-challenged.md) ha
 | A message is lost if every copy is destroyed, as when the standby fails, and then the primary with its disk. | To go on alone is to acknowledge what only one machine has. |
 | A spool can repeat what a machine that was given up or lost its disk, or an instance that is dead or silent, had committed. | The surviving copy is the same whether or not they had. An instance that is silent may have died before its commit. |
 | A lone primary's ended lineage can go on if the arbiter is put back under its old identity while the mate is away, or a machine is restored with its memory. | Nothing is left that knows of the end, but for the application. |
-| Two twins can both keep the batch that a paused owner had in hand as its lineage ended. That owner gets `kStateLost` from `AwaitAcceptance`. | If the copy that shows its deposition is away, it looks like the last owner. To wait would hold up new calls. |
+| Two twins can both keep the batch that a paused owner had in hand as its lineage ended. That owner gets `kStateLost` from `AwaitAcceptance`. | If the copy that shows its deposition is lost, it looks like the last owner. If that copy is only away, this is [a trade-off](breaking-the-last-copies.md#the-two-limits): to ask the arbiter would slow each takeover of a twin, and to wait would hold up new calls. |
 | A spool is `damaged` if one machine has lost the end of its WAL, though the other disk may have everything. | [The same is left](closing-the-seal.md#a-lost-last-file-is-damaged-though-the-other-disk-may-have-everything) if the lost part had messages that the other disk had yet to sync. |
 | A worker that sends outside a commit, and leaves an event unconsumed, cannot give up that association. | The send may have answered that event, which must then not come again. Or the answer is still to come, and it must. |
 | A deposed owner can go on reading a spool, though it cannot release it. | It may be paused with the messages in hand. |

@@ -185,3 +185,11 @@ A tester who had written none of them read the diff of `tests/` and `drill/` sin
 | **In no list:** the judge's `cpu_us_per_message` | It is now that of each moment's primary, and not of the busier machine. That is higher across a takeover, and so fairer. |
 
 The tester's own changes, **which nobody else has checked:** the two tightenings above; `app.cc` reads its library's own spool while it is no owner; and `proxied.py` lets a killed backend have sent, once, the one message that it had yet to log.
+
+## The takeover at the peak
+
+Nobody else has checked these yet.
+
+- `sim.keeps_the_standby_and_the_3_s_through_surges` is strict again, with the same seeds and no `--known-bug`.
+- `Compatibility.*` no longer lists the link's type 13, which no release has sent, and lists the library's new frame 23.
+- `TcbTable.RecencySurvivesTheErasingOfOthers` calls `MostUrgent`, and expects the same orders.

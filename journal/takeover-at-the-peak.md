@@ -60,3 +60,30 @@ To send through the standby looked like a gain, since it takes a third of the pr
 
 The standby's relays may now fill as much of the link's queue as the log brought in its last 35 ms, if that is over 2 MiB. The log's rate is the only evidence of the link's speed that a standby has when its address returns.
 
+### Figures
+
+Each is one run, with the worst waits in ms. The EPYC was otherwise idle. The Xeon was compiling, and its builds lack whole-program optimisation.
+
+| run | the cut: in, out | the rejoin and after: in, out |
+| --- | --- | --- |
+| before, EPYC, `ten=500,cut` | 402, 266 | 583, 623 |
+| before, EPYC, `ten=600,cut` | 629, 535 | 1,443, 669 |
+| before, EPYC, `ten=400,cut,ip` | 416, 340 | 535, 410 |
+| before, EPYC, `ten=500,cut,ip` | 684, 559 | 728, 370 |
+| before, Xeon, 400,000/s | 274, 203 | 795, 846 |
+| the same again | 469, 271 | 305, 176 |
+| with all but the third change, Xeon, 400,000/s | 425, 142 | 46, 35 |
+
+The last run also had cheaper packets and streams, and a lean peer whose window grows faster. So these figures do not tell the changes apart: only the captures do. The third change came from that run's capture, and has not been timed.
+
+## What stands in the way
+
+- **A peer's lost last chunk waits for its timeout,** and any SACK that acknowledges something new starts that again. We now send none unasked, but new DATA draws one. With a timeout of up to 400 ms, 250 ms is out of reach without shadowing.
+  One might withhold the SACK of a hole that has fewer than three chunks behind it, in the first half second. The routine SACK's delay of 55 ms also lengthens the peers' timeouts.
+- **The successor's first 100 ms** carry a third to a half of the steady rate. Its first turns take 10 ms each. It forks only once its first sample shows a burst, though the log had told it the rate. The applications' resends begin 60 to 80 ms after its role.
+- **What the peers send still crosses the link** after a rejoin. Only to [swap the addresses with the roles](one-source-address.md) would end that.
+- **A heavy load uses the mate's address as its source on the primary's port.** A site that filters by the reverse path would show that only at the peak. A primary that loses some peers also has no way through the mate until its checks say so.
+- **A WAL that begins anew may feed itself** when both disks are at their limit. One run at 600,000/s wrote twice the usual bytes, and had a p99 of 1,137 ms. `Wal::IsQuickerToBeginAnew` is the suspect, and we have not traced it.
+- **The manifest's sync is still on the commit path,** once in 4 MiB. To write it beside the file's first sync would let a power cut invent a loss, and to write it later leaves a loss untold: see [wal-manifest](wal-manifest.md).
+  One way out is to name the next file of the stock in each file's last parity, so that a full file is the evidence for its successor.
+- The log's bytes for each message, the snapshot's cost and the standby's are as they were. The standby's cores are 70% idle, and no straggler led to any of the three.

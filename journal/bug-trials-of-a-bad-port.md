@@ -56,3 +56,6 @@ The gentle probes were attacked with real gateways and an idle usrsctp peer: a l
 | 25% | 2.8 | 25 |
 | 25% | 2.2 | 25 |
 | 15% | 3.4 | 14 |
+
+**A peer that forgot its association just as a trial began ended that trial,** in seed 40 of `verdicts`. It rejected the standby's probes, which came every 4 ms, while the primary's last round still stood as answered. So a mended port lost three probes in 81 ms, and waited 3.5 s more.
+Losses now do not end a trial for 300 ms after the first path has failed in it, which only rejections bring about so soon. A port that is still bad may keep the address that much longer. To pass each rejection to the probes would be exact, and is not built.

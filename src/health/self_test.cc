@@ -183,6 +183,7 @@ pair::PeerReach SelfTest::ReachOf(Side side) const {
                                context_.peers.anybody.failures(side) < PeerTable::kRoundsOfInquiry;
   const bool is_excused = (may_be_shut_out && context_.peers.MayBeWalledOff(side)) || HasLentAddress(side);
   pair::PeerReach found = context_.peers.of(side);
+  found.failed_paths = context_.counters.path_failures;
   // Behind such walls the standby has no answers to compare ours with. But it no longer finds us on the segment.
   if (side == self() && paired_as_ == pair::Role::kPrimary && context_.peers.MayBeWalledOff(Other(side)) &&
       !mate.hears_segment && context_.steering.adopting() &&

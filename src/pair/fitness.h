@@ -27,6 +27,7 @@ struct PeerReach {
   Duration unproven_for{};      // at most, of the peers that it must reach
   bool is_in_doubt = false;     // It has done worse with some peer, and there are no more rounds to settle that.
   bool may_be_ignored = false;  // Every peer may take only its mate's address.
+  uint64_t failed_paths = 0;    // of any association, ever
 };
 
 // Of the settings in which a standby must be like its primary.

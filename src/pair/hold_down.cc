@@ -16,6 +16,9 @@ constexpr Duration kToReachEveryPeer = 400ms;
 // So many probes lost close together in a trial show that the port is as bad as it was.
 constexpr uint32_t kLossesToEndTrial = 3;
 constexpr Duration kBetweenLosses = 150ms;
+// A peer that has forgotten its association rejects the standby's quick probes, which fails that path at once. They
+// pass for lost until the primary's next round has ended the association.
+constexpr Duration kToFindForgottenAssociation = 300ms;
 // A standby that has lost the whole segment is another matter, and says so within these.
 constexpr Duration kCutOffFor = 300ms;
 constexpr Duration kOffSegmentFor = 100ms;
@@ -41,7 +44,10 @@ void HoldDown::Step(bool is_on_segment, const PeerReach& standby, bool needs_mat
   const uint32_t lost = standby.lost - std::exchange(lost_ever_, standby.lost);
   if (state_ != State::kOnTrial || watch_.AwakeSince(lost_at_) > kBetweenLosses) losses_ = 0;
   has_arrived_ = state_ == State::kOnTrial && (has_arrived_ || standby.reach == Reach::kAnswered);
-  if (has_arrived_ && lost > 0) {
+  if (std::exchange(failed_paths_, standby.failed_paths) != standby.failed_paths && state_ == State::kOnTrial &&
+      path_failed_at_ < entered_at_)
+    path_failed_at_ = watch_.awake();
+  if (has_arrived_ && lost > 0 && watch_.AwakeSince(path_failed_at_) >= kToFindForgottenAssociation) {
     losses_ += lost;
     lost_at_ = watch_.awake();
   }

@@ -49,6 +49,8 @@ class HoldDown {
   bool has_arrived_ = false;  // the address, in this trial
   uint32_t lost_ever_ = 0, losses_ = 0;
   AwakeTime lost_at_ = kLongAgoAwake;
+  uint64_t failed_paths_ = 0;
+  AwakeTime path_failed_at_ = kLongAgoAwake;  // the first in a trial
 };
 
 }  // namespace hitless::pair

@@ -65,6 +65,21 @@ TEST_F(StandbysAddress, IsLentToAPortThatStillLosesPacketsForLessThanThePeersTim
   EXPECT_LT(now_ - lent_at, 500ms);
 }
 
+TEST_F(StandbysAddress, StaysWhileAPeerMayOnlyHaveForgottenItsAssociation) {
+  standby_.half_works = true;
+  MissSomePeers();
+  if (!hold_down_.withholds()) Stays();
+  Stays();
+  const Instant lent_at = now_;
+  while (!hold_down_.withholds()) {
+    ++standby_.failed_paths;
+    ++standby_.lost;
+    Step();
+  }
+  EXPECT_GE(now_ - lent_at, 300ms);
+  EXPECT_LT(now_ - lent_at, 500ms);
+}
+
 // The verdict comes just after the peer's first timeout, and the trial just as its second is due.
 TEST_F(StandbysAddress, IsNotLentAgainWhileAMissedPeerMayStillBeBackingOff) {
   MissSomePeers();

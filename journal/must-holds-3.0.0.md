@@ -1,6 +1,6 @@
 # What had to hold for 3.0.0, and whether it does
 
-Most of what was demanded of the seal, the receipts and the verdict holds on the finished code. Two demands are missed in part, and two wait for the final code.
+Most of what was demanded of the seal, the receipts and the verdict holds on the finished code. Three demands are missed in part, and two wait for the final code.
 Every run had real programs on two to eight cores of a machine whose host took 2 to 14% of the time away, so no time here is a measurement.
 
 The *scripts* are the reproducers of the outside studies, which are not in this repository. Each takes a built checkout, and exits with 0 if the product is right.
@@ -12,11 +12,11 @@ Unless a row says otherwise, the build is b77b1d1b. Rows marked * ran on the sam
 | --- | --- | --- |
 | The scripts of the losses pass. | `wal_file_removed.py`, also with `--all` and `--pair` * | **Held.** |
 | Those of the overlapping faults pass. | `checker_undoes_commits.sh`, `paused_owner_unflagged.sh`, `sacked_but_late.sh`, both `release_*.py` *, and `missing_file.py` with each of its five harms | **Held.** `missing_file.py` found the WAL's files by their `.synced`, which is gone. Only that step was changed. Up to 6,000 messages are then lost, and that is told. |
-| 300 runs of overlapping faults pass both judges. | `tests/promises/overlap.py . OUT --seed 93000 --runs 20` | **Left for the final code.** These 20 passed. An outside tester's then found [two faults](sends-in-doubt.md#a-silent-owner-waits-for-the-seal), which are mended. |
+| 300 runs of overlapping faults pass both judges. | `tests/promises/overlap.py . OUT --seed 93000 --runs 20` | **Left for the final code.** These 20 passed. An outside tester's then found [three faults](sends-in-doubt.md#a-silent-owner-waits-for-the-seal), which are mended. |
 | Each file is missing, empty or cut short after a power cut. | `tests/disks/lost_files.py . single`, `pair` and `lone` | **Held.** |
 | The model has spares. | `tests/model/sealed.pml`, which `make test` checks | **Held.** |
 | 200,000 fresh seeds show nothing. | `hitless-sim --seed 9300000 --seeds 300`, in twelve classes | **Left for the final code.** Of these 3,600, two showed a spool ahead of `Resumed`, which is mended. |
-| No known loss or repeat is left. | The scripts of [the two spares](breaking-the-data-path.md#two-spares-with-one-name) and of the paused twin, the second also with a dead successor and with workers | **Held.** [One bound](sends-in-doubt.md#a-silent-owner-waits-for-the-seal) is left: 512 former owners. |
+| No known loss or repeat is left. | The scripts of [the two spares](breaking-the-data-path.md#two-spares-with-one-name) and of the paused twin, the second also with a dead successor and with workers | These pass. But **[one new repeat is open](sends-in-doubt.md#a-silent-owner-waits-for-the-seal),** which takes five faults and a machine that was given up. |
 | What earlier versions stored opens whole. | `ctest -R stored/`, at 44c6f1a5 | **Held.** |
 | A pair of 8d79fdb8 with a spool rolls under load. | `overlap.py . OUT --sealing --old RELEASED` | **Held,** as did the other 18 scripts. That load is light. |
 

@@ -88,4 +88,7 @@ The first version had four faults, which the simulator and an outside tester fou
 
 **What it costs.** While a machine is away, a program hears of its failed sends only when that is back or given up. If the process ends meanwhile, its unaccepted sends go with it, and so do its last copies if that machine's disk is lost too. The `Down` has warned of both.
 
+**One repeat is open.** A machine is given up, a twin releases the older copy's messages, and that lineage ends too, all while the holder of the last copies is paused. The third lineage's `Kept` then has no names, and the holder gets those messages again, flagged.
+We take it that the names of a released seal are not passed on to the next lineage. They should be, unless the seal is conclusive. `FilterSpools` should also drop what the seal accounts for once it was read, as `Decide` does.
+
 **What is left.** The batch that a paused owner had in hand is still a limit. And a copy remembers 512 former owners, so an instance that sleeps through more than that gets its notices again, flagged.

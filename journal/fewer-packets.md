@@ -103,3 +103,26 @@ So at 600,000 it is half loaded, and by extension it would bear about 1,100,000.
 
 **We left the switch as it is.** A BPF program that hands frames straight to a lean peer would save about two fifths of the veth's share, or 8% of the gateway's cores.
 But a pair does worse with cards than on the plain rig already, so that would only move the figures further from a real machine's.
+
+## The highest rates
+
+This is d9cf6586 on the idle EPYC, with six cores a machine. Each figure is one run, and none had a wrong message or an ended association. The rig was at none of its limits: at most 12.4 of its 20 cores, and 60% of a thread.
+
+| offered, thousands a second | worst wait through a cut and the rejoin, ms: UDP | IP |
+| --- | --- | --- |
+| 600 | | 567; and 1,674 on a host that stole 1 to 4% |
+| 650 | | 765 |
+| 700 | 686; and 1,400 on a host that stole 1 to 2% | not carried, on a host that stole 2 to 9% |
+| 800 | not carried | |
+| 500, with cards | | 1,094 |
+| 600, with cards | 2,930 | 4,716 |
+
+So 700,000 are carried over UDP and 650,000 over IP, but **none of these runs kept the 500 ms.** Offered 900,000 over UDP or 800,000 over IP with no fault, the pair carried about 740,000 in both cases, seconds late.
+
+## What stands in the way
+
+- **Cards.** A machine that receives on its own cores does much worse than the plain rig shows, and that is the case of a real one. In one such run a quarter of the cores idled while the pair fell behind.
+  We suspect that the receiving takes a fifth of the loop's core. To test that, keep the loop on a core without a queue. We did not get to it.
+- **The kernel's price for a packet over IP** is 1.6 times that of a bare loop, and only passing by the firewall would lower it by much.
+- **A takeover's lone SACKs** were still 125,000 a second in its first 300 ms at 436f68b6, which is half of what the successor sent.
+- **The host's own wait for company** (`Pace::wait_for_company`, about 70 lines) may have become needless, now that input gathers and a SACK waits for its answer. Compare `rated` and `rated,cards` without it.

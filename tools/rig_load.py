@@ -6,7 +6,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from thread_loads import Thread, times_s
+from thread_loads import Thread, core_ticks, times_s
 
 _FULL = 0.85
 _DISKS_FOLDER = "/var/tmp"  # The machines' disks are files there.
@@ -39,22 +39,29 @@ class Reading:
     threads: dict[Thread, tuple[float, float]]
     lost_packets: int
     disk: tuple[int, float]
+    ticks: dict[int, tuple[int, int, int]]
 
 
 def read(threads: list[Thread]) -> Reading:
     ours = [each for each in threads if ":" not in each.name]
     lost_packets = _lost_packets(ours)
-    return Reading(time.monotonic(), times_s(ours), lost_packets, _disk())
+    return Reading(time.monotonic(), times_s(ours), lost_packets, _disk(), core_ticks())
 
 
-def describe(before: Reading, after: Reading) -> str:
+def describe(before: Reading, after: Reading, cores: set[int]) -> str:
     """A thread is full if it has hardly slept, whether it ran or waited for a core."""
     seconds = after.at_s - before.at_s
     awake = {each: (sum(times) - sum(before.threads[each])) / seconds for each, times in after.threads.items()}
     fullest = max(awake, key=awake.__getitem__)
     lost = after.lost_packets - before.lost_packets
     written, disk_busy = ((now - then) / seconds for now, then in zip(after.disk, before.disk))
-    limits = {"thread": awake[fullest] >= _FULL, "packets": lost > 0, "disk": disk_busy >= _FULL}
+    idle, _, whole = (sum(after.ticks[core][at] - before.ticks[core][at] for core in cores) for at in range(3))
+    limits = {
+        "cores": idle < (1 - _FULL) * whole,
+        "thread": awake[fullest] >= _FULL,
+        "packets": lost > 0,
+        "disk": disk_busy >= _FULL,
+    }
     return (
         f"rig: fullest {fullest.name} {awake[fullest]:.0%}, lost {lost}, disk {written / 1e6:.0f} MB/s {disk_busy:.0%},"
         f" at its limit: {' '.join(name for name, reached in limits.items() if reached) or 'nothing'}"

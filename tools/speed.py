@@ -146,7 +146,7 @@ def watch_threads(drill, status, per_s, options):
     rig, ticks = rig_load.read(threads), thread_loads.core_ticks()
     text = "\n  " + thread_loads.measure(threads, end_s - begin_s)
     text += "\n  " + thread_loads.cores_used(ticks, {name: own for name, own in cores.items() if own}, per_s)
-    text += "\n  " + rig_load.describe(rig, rig_load.read(threads))
+    text += "\n  " + rig_load.describe(rig, rig_load.read(threads), cores["rig"])
     for program in (*recorders, drill):
         program.wait()
     for name, file in stacks.items():

@@ -3,7 +3,7 @@
 
     tools/stragglers.py [--slowest N] [--step MS] [--after MS] RUN
 
-Times are in milliseconds from the first fault. A stretch lists the longest wait of the messages that fell due in each step.
+Times are in ms from the first fault. A stretch lists the longest wait of the messages that fell due in each step.
 A chunk is its time, its sender (a, b, or p for the peer), and D with a TSN, S with the cumulative TSN, or its type.
 """
 
@@ -18,9 +18,12 @@ from timeline import DATA, FIRST_CHUNK, MS, NEXT_CHUNK, PEERS, SACK, between, de
 
 Array = npt.NDArray[Any]
 CHUNK = np.dtype(
-    {"names": ["at", "tag", "kind", "origin", "type", "tsn", "gap", "association", "id"]}
-    | {"formats": ["i8", "u4", "u1", "u1", "u1", "u4", "u2", "u4", "u4"]}
-    | {"offsets": [0, 8, 20, 21, 22, 24, 28, 32, 36], "itemsize": 40}
+    {
+        "names": ["at", "tag", "kind", "origin", "type", "tsn", "gap", "association", "id"],
+        "formats": ["i8", "u4", "u1", "u1", "u1", "u4", "u2", "u4", "u4"],
+        "offsets": [0, 8, 20, 21, 22, 24, 28, 32, 36],
+        "itemsize": 40,
+    }
 )
 MOST_WORDS = 22
 

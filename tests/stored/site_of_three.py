@@ -8,7 +8,7 @@ import hitless
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-import sites
+import sites  # noqa: E402
 
 HITLESS = sites.BIN / "hitless"
 TIMEOUT_S = 20

@@ -41,12 +41,14 @@ class Ledger : public Witness {
     return living_.size() - 1;
   }
   void OnProcessDied(Process process) { living_[process] = false; }
+  void OnProcessDeposed(Process process) { deposed_at_[process] = run_.now(); }
   Letter WriteOutbound(Process writer, client::Association association, Letter form);
   // Only one writer's letters have an order.
   // A writer may name an association that only another lineage has. Such a send fails, and precedes none in that one.
   Letter WriteRelayed(Process writer, client::Association association, uint64_t lineage, Letter form) {
     const auto chain = relayed_chains_.try_emplace({writer, association, lineage}, ~uint64_t{relayed_chains_.size()});
-    return Write({.letter = form, .association = association, .writer = writer}, chain.first->second);
+    return Write({.letter = form, .association = association, .writer = writer, .is_relayed = true},
+                 chain.first->second);
   }
   Instant WrittenAt(uint32_t letter) const { return entries_[letter].written; }
   void OnSeen(const client::Event& event, uint64_t living);  // the lineage that its library has moved on to
@@ -129,9 +131,10 @@ class Ledger : public Witness {
     Conversation conversation = 0;        // if inbound
     client::Association association = 0;  // if outbound
     Process writer = 0;                   // likewise
-    uint32_t previous = 0;                // in its stream's order
-    TransactionNumber transaction = 0;    // that sent it
-    bool seen = false;                    // by some instance: the message if inbound, its failure notice if outbound
+    bool is_relayed = false;
+    uint32_t previous = 0;              // in its stream's order
+    TransactionNumber transaction = 0;  // that sent it
+    bool seen = false;                  // by some instance: the message if inbound, its failure notice if outbound
     bool seen_unflagged = false;
     bool acknowledged = false;
     Instant acknowledged_at;           // in full
@@ -178,6 +181,8 @@ class Ledger : public Witness {
   void CheckStall(const Entry& entry, Conversation conversation);
   bool IsDestroyed(const Entry& entry) const;
   bool MayLackLatestCopy() const;
+  // Its writer knows that its library may not give it the notice.
+  bool MayBeLeftToSpool(const Entry& entry) const;
   bool IsInboundSettled(const Entry& entry) const;
   bool IsOutboundSettled(const Entry& entry) const;
 
@@ -192,6 +197,8 @@ class Ledger : public Witness {
   std::map<client::Association, TransactionNumber> checkpoints_;  // as real transactions of workers have left them
   std::set<std::tuple<client::Association, uint64_t, uint32_t>> last_words_;  // with the sequence, and any letter
   std::vector<bool> living_;                                                  // by Process
+  std::map<Process, Instant> deposed_at_;
+  std::set<client::Association> with_late_notices_;
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.

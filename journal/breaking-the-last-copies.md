@@ -1,7 +1,7 @@
 # Breaking the last copies, and the faster data path
 
 A tester who had written none of it ran the real programs under faults, and judged what the clients had sent and got.
-**Two flagged repeats and one wrong `Down` were found, all in [a silent owner's wait for the seal](sends-in-doubt.md#a-silent-owner-waits-for-the-seal). They are mended.** No run lost, reordered or changed a message in the data path.
+**Three flagged repeats and one wrong `Down` were found, all in [a silent owner's wait for the seal](sends-in-doubt.md#a-silent-owner-waits-for-the-seal). One repeat is still open,** and so is [a new stall](#the-simulator). No run lost, reordered or changed a message in the data path.
 
 ## The runs
 
@@ -20,6 +20,10 @@ The machine had twice as much work as cores, so no time here is a measurement. "
 | between | `overlap.py` with workers, 72400 to 72419, and with relays and `--wipes`, 72450 to 72457 | 28 | 27 passed. 72454 was a false alarm. |
 | between | one storm with remote twins at the rated load, 72500 | 1 | passed |
 | 562b9ea2 | `speed.py ten=450,cut`, 7206, with eight usrsctp peers among the lean ones, and half of all `carrier` | 1 | Nothing was wrong or ended. The longest wait was 458 ms. |
+| 562b9ea2 | `overlap.py --sealing`, 72600 to 72618 | 19 | passed |
+| 918555a8 | scripts that give a machine up, 72140, 72141 and 72150 to 72154 | 7 | **72154 repeated.** 72141 and 72153 were false alarms like 72121, and the others had only those marks. |
+| 918555a8 | `overlap.py`, 72208, 72227 and 72700 to 72724 | 27 | passed |
+| 918555a8 | `rated-shards`, `rated-twins`, `workers-shards`, `etcd` and `upgrade`, 7207 | 5 | passed, with 115 faults |
 
 The marks of a machine that is given up are a `damaged` spool and a `late` one, as `failures.md` says. `overlap.py` fails such a run, so we read its other findings.
 
@@ -37,11 +41,30 @@ tests/promises/overlap.py . OUT --set 'application="remote twins"' --script 'cra
 | --- | --- | --- | --- |
 | `hitless standby 0 spool give-up primary; wait 4; cont twin-1; wait 5` | The twin released 538 from the spool, and the owner got them again. | Messages were left to the spool all or none. The unit test had the owner read first. | 263560ce |
 | `cont twin-1; wait 2; deafen; hitless standby 0 spool give-up primary; wait 2; stop twin-1; listen; wait 3; cont twin-1; wait 3` | The same, with 543, from the library's own spool. | No later silence put that spool in doubt. | 4359aebe |
+| as the last, with `off standby; cont twin-1; wait 2; on standby; wait 5` in place of its `cont twin-1; wait 3` | The same, with 537. | The third lineage does not tell it what the second had released. | **open** |
 | random storms with workers | A `Down` said that no sends were missing. They then waited for the seal, and died with their process. | A gateway's `Down` stands ahead of the library's notices, and only later ones were flagged. | 263560ce |
 
-Both repeats came from reading the diff, and no random storm gives a machine up. We guessed wrongly that two living readers would race: the twin waits for an owner that it hears.
+The repeats came from reading the diff, and no random storm gives a machine up. We guessed wrongly that two living readers would race: the twin waits for an owner that it hears.
 
 **What is left.** A `Down` that the application has already taken cannot warn. Sends on that association that were never accepted still wait for the seal. `types.h` says so, and `check.cc` still reports it.
+
+## The simulator
+
+`sweep_seeds.py` ran all classes, and half of the seeds with `--shards`. The seeds that failed are all below.
+
+| build | seeds | failures |
+| --- | --- | --- |
+| 2c3c1983, from 3100000000 | 7,232 | One `proxy` seed, 3100006318, met a late refusal, which is now in the known issues. One `put-back` seed was told of a spool before `Resumed`, which 263560ce mends. |
+| between, from 3300000000 | 6,598 | |
+| 562b9ea2, from 3400000000 | 10,786 | Two stalls, and nine false alarms of our own rule. |
+
+Each sweep also failed in `slow-cores` and `chokes`, by stalls and timeouts like those of their known bugs, and once by a dropped standby in `slow-cores`: 41 seeds in all. We traced only one. Ten classes ran 120 more seeds each on 562b9ea2, and passed. We discard 960 seeds that passed on a build with a stale object.
+
+**The stall.** `single` 3400008919 and `churn` 3400001783, both with `--shards`, cut the primary off from some peers. Those wait 3.6 to 3.8 s. They wait about 0.1 s on 2c3c1983, and 0.16 s without forks.
+We suspect d13dba24, and did not bisect. A heavy load's packets leave from the primary until `Egress::MissesPeers`, but the verdict only says that it has not lately shown that it reaches them.
+To ask `ReachesAllPeers` there may mend it. It may also send a peak's packets over the link after each rejoin, so it needs a measurement. We did not try it.
+
+**Our own mistake.** We landed the stricter ledger after 1,200 seeds, and took it back eight minutes later. It read the warning only from a committed `Down`, and the library's own needs no commit. The rule now sees every `Down`, those nine seeds pass, and so do all 87 of the simulator's tests.
 
 ## The two limits
 

@@ -169,7 +169,7 @@ A tester who had written none of them read the diff of `tests/` and `drill/` sin
 | --- | --- |
 | `check.cc`: an unaccepted send may die with its process | **It was weaker than the design needs, and is tightened.** A kill at any later time excused the send, and so did a warning that another instance had got. Now the sender's own `Down` must have warned, and it must not have read that lineage's spool. Three new histories fail the former rule. Even that one had [found a bug](breaking-the-last-copies.md). |
 | `check.cc` in 30fc0f75 | Sound, but its excuse for a relayed send had the same gap, which is closed too. `IsReturnedAfterALoss` takes any later notice of a process that was once told `Lost` as needing no commit. That is wider than the guide, though only for that process's own earlier sends. |
-| The simulator's ledger | **It was weaker than its list says, and is tightened.** Any release settled a living writer's send, even the writer's own. Now the send must be relayed, or from before a deposition, or a `Down` must have warned. The two stricter rules are as listed. |
+| The simulator's ledger | **It was weaker than its list says, and is tightened.** Any release settled a living writer's send, even the writer's own. Now the send must be relayed, or from before a deposition, or its `Down` must have warned or been a gateway's. The two stricter rules are as listed. |
 | A twin may be told of its library's own spool | Sound. The guide says so. |
 | The simulator's hosts receive for 50 ms more | Faithful. `AddressKeeper` waits 50 ms at least, and the model counts from an earlier moment. |
 | `test_diameter.py` | As strict: the successor must read the request in either order. A run now plays only one of the two, and does not say which. |

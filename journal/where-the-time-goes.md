@@ -1,7 +1,8 @@
 # Where the time goes at ten pairs' load
 
 The main job is `ten-pairs`: 20,000 associations and 600,000 messages/s in all, on six cores a machine, through a power cut and the rejoin.
-Before the redesign the loop was full while a quarter of the cores idled, and at the full load the pair collapsed. Now the cores are busy, half with our code and half with the kernel's packets, and the 500 ms are still missed.
+Before the redesign the loop was full while a quarter of the cores idled, and at the full load the pair collapsed. Now the load is carried over UDP and IP, and the cores are busy, half with our code and half with the kernel's packets.
+The longest wait is about 500 ms, on either side of the limit. It is a tail of quiet associations, and no longer a backlog.
 
     tools/speed.py --table --seed N ten=300,cut ten=600,cut ten=600,cut,cards,ip
 
@@ -87,14 +88,42 @@ So a message takes 8.4 µs of the primary's cores, or twice the limit. Of that, 
 Most runs of 95b93829 had a host that kept the cores waiting for 60 to 86 s in a run of 45, so they do not show whether that commit is slower.
 In the run of 17,073 ms that was 248 s in 36, and **3,009 associations ended**. Under the former controllers, at about a fifth of the cores stolen, two runs had ended 27 and 2,429.
 
+The lean peers' windows grew too slowly in all of the above, which [held the busiest associations back](repeats-in-an-overload.md). So those runs look worse than they would today, and do not compare with the next.
+
+## After the tail and the work were cut
+
+This is f10e1aaf, with one run of `ten=600,cut` for each column. The host took nothing. Times are in ms.
+
+| | UDP | IP |
+| --- | --- | --- |
+| carried | all | all |
+| **longest wait,** against a limit of about 150 | **557** | **679** |
+| opening: half, nine in ten, last | 249, 420, 461 | 288, 433, 464 |
+| steady load, inbound: median, p99 | 15, 56 | 17, 54 |
+| steady load, outbound | 21, 67 | 26, 75 |
+| what fell due in the cut's first 10 ms is served: half, nine in ten, last | 126, 170, 564 | 129, 166, 571 |
+| no message is 50 ms late any more: half, nine in ten, last | 298, 320, 564 | 363, 422, 1,105 |
+| during the rejoin, inbound: median, p99 | 10, 28 | 10, 65 |
+| computing, with TLS | 36% | 35% |
+| sending and receiving | 18% | 27% |
+| the switch's and the peers' work | 20% | 21% |
+| disk | 2% | 2% |
+| waking, memory, and the rest of the kernel | 3% | 3% |
+| idle | 19% | 12% |
+| **µs of the primary's cores for a message,** against a limit of 4.3 | **8.1** | **8.8** |
+
+The rig had 11 of its 20 cores at work, its fullest thread was half busy, and it lost no packet.
+
+**Who was last.** Nine in ten associations are served after 170 ms, and the last after 570. The longest wait of each run is an inbound message of a quiet association that fell due within 20 ms of the cut.
+[Its peer had sent it to the dead machine](takeover-at-the-peak.md#what-stands-in-the-way), and waits for its own timer, of up to 400 ms, which our SACK of a later chunk starts again. The load hardly matters: 400,000/s over IP waited 506 ms.
+
 ## What stands in the way
 
-1. **No reserve.** At 600,000/s the primary's cores are 84% busy, and a fork waits for its slowest core. A host that steals a tenth tips the pair over.
-2. **The busiest associations do not catch up** once they are behind, even when the median wait is back at 15 ms. The policy's last change was meant to mend that, and the worst run above still shows it.
-3. **The rejoin.** The standby sheds relays at the fixed limit of `Link::HasRoom`, and [DATA now crosses the link](one-source-address.md) afterwards. What that costs at this load is not measured by itself.
-4. **Stragglers after the cut.** A few quiet associations get nothing outbound for 0.5 to 0.6 s.
-5. **Packets.** There are 1.25 for each message, and over IP the kernel takes 24% of the cores to send them. A third of ours are lone SACKs.
-6. **The rig's disk.** Both WALs share one, which takes about as much as the two need.
+1. **That timer.** It decides the 500 ms. One might withhold the SACK that starts it again, or try a shorter delay of the routine SACK, which lengthens the peers' timeouts.
+2. **The cost of a message** has hardly moved on this machine, though [computing has](work-for-each-message.md). A fifth of the cores do the rig's work, and [sending over IP](fewer-packets.md) takes twice its limit.
+3. **No reserve.** The pair saturates at about 740,000/s. A fork still waits for its slowest core, and with a tenth stolen the p99 was 0.9 s.
+4. **With cards, which are nearer to a real machine, 600,000/s stall for 2.9 s over UDP and 4.7 s over IP,** in one run each of d9cf6586. Receiving may take a fifth of the loop's core. Nobody has tested that.
+5. **The steady p99** is three times the 20 ms that are asked.
 
 ## The rig
 

@@ -90,5 +90,6 @@ The first version had four faults, which the simulator and an outside tester fou
 
 **One repeat is open.** A machine is given up, a twin releases the older copy's messages, and that lineage ends too, all while the holder of the last copies is paused. The third lineage's `Kept` then has no names, and the holder gets those messages again, flagged.
 We take it that the names of a released seal are not passed on to the next lineage. They should be, unless the seal is conclusive. `FilterSpools` should also drop what the seal accounts for once it was read, as `Decide` does.
+It must not do so by marking them as had: a message that the pair's spool still holds would then be skipped there, and lost. `OwnSpool.KnownBug*` plays the repeat in a moment.
 
 **What is left.** The batch that a paused owner had in hand is still a limit. And a copy remembers 512 former owners, so an instance that sleeps through more than that gets its notices again, flagged.

@@ -238,22 +238,47 @@ TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
   EXPECT_THAT(Read(), IsEmpty());
 }
 
-TEST_F(SilentOwner, DoubtsItsOwnSpoolAfterAnotherSilence) {
-  const Bytes older = a().replica->log;
-  a().replica->Arrive(id, "two");
-  Run();
-  WakeWithoutTheOldPrimary();
-  owner.Drain();
-  EndTheWait(older);
-  owner.Drain();
-  Run();
-  ASSERT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
-  owner.silent = true;
-  application = &StartOwner({.auto_commit = false});
+class OwnSpool : public SilentOwner {
+ protected:
+  // The owner has "one" and "two" in a spool of its own. While it is paused, its twin releases "one" from the pair's.
+  void PauseWhileATwinReleases() {
+    const Bytes older = a().replica->log;
+    a().replica->Arrive(id, "two");
+    Run();
+    WakeWithoutTheOldPrimary();
+    owner.Drain();
+    EndTheWait(older);
+    owner.Drain();
+    Run();
+    ASSERT_THAT(owner.Drain(), ElementsAre(StartsWith("spooled")));
+    owner.silent = true;
+    application = &StartOwner({.auto_commit = false});
+    Run(2s);
+    application->Drain();
+    ASSERT_THAT(Read(), Contains("one"));
+    Release();
+  }
+};
+
+// Fails with: a released message comes again
+TEST_F(OwnSpool, KnownBugLeavesOutWhatATwinReleasedThoughThatLineageHasEndedToo) {
+  ASSERT_NO_FATAL_FAILURE(PauseWhileATwinReleases());
+  Run(1s);
+  BeginThird();
   Run(2s);
-  application->Drain();
-  ASSERT_THAT(Read(), Contains("one"));
-  Release();
+  Wake();
+  application = &owner;
+  for (int turn = 0; turn < 3; ++turn) {
+    Run(1s);
+    owner.Drain();
+  }
+  const Lines lines = Read();
+  ASSERT_THAT(lines, Contains("two"));
+  EXPECT_THAT(lines, ::testing::Not(Contains("one"))) << "a released message comes again";
+}
+
+TEST_F(OwnSpool, IsDoubtedAfterAnotherSilence) {
+  ASSERT_NO_FATAL_FAILURE(PauseWhileATwinReleases());
   Wake();
   std::vector<client::Event> events;
   EXPECT_EQ(owner.core.ReadSpool(events, 9), Status::kTimedOut);
@@ -384,8 +409,6 @@ TEST_F(Spools, ApplicationIsToldOnceForWhatASpoolWaits) {
 // The owner has read "one" of a spool, and `b` is alone.
 class UnansweredRelease : public Spools {
  protected:
-  static constexpr Lineage kThird{.cluster_id = 1, .first_epoch = {9}};
-
   UnansweredRelease() : wal(Strand({"one", "two"})) {
     Lose();
     SpoolOnPrimary(wal, /*exact=*/false);
@@ -396,13 +419,6 @@ class UnansweredRelease : public Spools {
     machines[1].silent = true;
     ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
     Run();
-  }
-  void BeginThird() {
-    const sim::SpoolFolder folder = b().folder;
-    Reboot(1);
-    b().folder = folder;
-    b().former = kSecond;
-    b().Serve(now, kThird, kThird.first_epoch);
   }
   Lines ReadAsSuccessor() {
     while (!applications.empty()) Kill(applications.back());

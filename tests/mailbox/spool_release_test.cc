@@ -4,8 +4,6 @@
 namespace hitless::mailbox::testing {
 namespace {
 
-constexpr Lineage kThird{.cluster_id = 1, .first_epoch = {9}};
-
 class SpoolReleases : public Spools {
  protected:
   // Both machines have the spool, and the owner has read "one" of it.

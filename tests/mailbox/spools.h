@@ -44,6 +44,7 @@ class Spools : public Lineages {
  protected:
   // Two commits, and the time that the shelves may take to hear of them.
   static constexpr Duration kForRelease = 120ms;
+  static constexpr Lineage kThird{.cluster_id = 1, .first_epoch = {9}};
 
   Spools() {
     Begin({.auto_commit = false});
@@ -59,6 +60,13 @@ class Spools : public Lineages {
     ColdStart();
     Run();
     while (!application->Receive().empty()) continue;
+  }
+  void BeginThird() {
+    const sim::SpoolFolder folder = b().folder;
+    Reboot(1);
+    b().folder = folder;
+    b().former = kSecond;
+    b().Serve(now, kThird, kThird.first_epoch);
   }
   void ComeBack(const Bytes& log, bool exact) {
     Reboot(0);

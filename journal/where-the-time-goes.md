@@ -114,6 +114,9 @@ This is f10e1aaf, with one run of `ten=600,cut` for each column. The host took n
 
 The rig had 11 of its 20 cores at work, its fullest thread was half busy, and it lost no packet.
 
+`ten-pairs` itself waited 476, 537 and 471 ms over UDP on that commit, and 528 and 508 over IP. With [the later runs](../docs/performance.md), it has passed four of nine over UDP, and two of five over IP.
+8d79fdb8 had 230 and 310 ms in its better runs at 300,000/s. So while it keeps up, its tail is shorter than ours.
+
 **Who was last.** Nine in ten associations are served after 170 ms, and the last after 570. The longest wait of each run is an inbound message of a quiet association that fell due within 20 ms of the cut.
 [Its peer had sent it to the dead machine](takeover-at-the-peak.md#what-stands-in-the-way), and waits for its own timer, of up to 400 ms, which our SACK of a later chunk starts again. The load hardly matters: 400,000/s over IP waited 506 ms.
 

@@ -122,11 +122,24 @@ The rig had 11 of its 20 cores at work, its fullest thread was half busy, and it
 
 ## What stands in the way
 
-1. **That timer.** It decides the 500 ms. One might withhold the SACK that starts it again, or try a shorter delay of the routine SACK, which lengthens the peers' timeouts.
+1. **That timer.** It decides the 500 ms, and [our routine SACK's delay](#the-routine-sacks-delay-is-too-long) lengthens it. One might also withhold the SACK that starts it again.
 2. **The cost of a message** has hardly moved on this machine, though [computing has](work-for-each-message.md). A fifth of the cores do the rig's work, and [sending over IP](fewer-packets.md) takes twice its limit.
 3. **No reserve.** The pair saturates at about 740,000/s. A fork still waits for its slowest core, and with a tenth stolen the p99 was 0.9 s.
 4. **With cards, which are nearer to a real machine, 600,000/s stall for 2.9 s over UDP and 4.7 s over IP,** in one run each of d9cf6586. Receiving may take a fifth of the loop's core. Nobody has tested that.
 5. **The steady p99** is three times the 20 ms that are asked.
+
+### The routine SACK's delay is too long
+
+A peer's timeout follows our slowest SACKs. These are all the runs of a trial on 83833412, in which `Policy::Batch` took 15 or 1 ms in place of `longest_ms` for `affordable`. The three took turns, four runs at a time.
+
+| a routine SACK waits, ms | `ten=600,cut`: worst wait, ms | over IP | within 500 ms | µs a message over UDP |
+| --- | --- | --- | --- | --- |
+| 55, as it is | 501, 486, 463, 450 | 500.4, 689, 500.4, 3,380 | 3 of 8 | 8.2 to 8.6 |
+| **25** | 382, 414, 245, 294 | 321, 495, 406, 822 | **7 of 8** | 8.3 to 8.8 |
+| 11 | 309, 737, 313, 254 | 901, 1,174, 565, 311 | 4 of 8 | 8.7 to 9.0 |
+
+The host kept the cores waiting for 11 s in the last four runs at 55 ms, and for 16 s in the first four at 11. The waits over 700 ms all began before the cut, so IP has too little reserve.
+**25 ms is the best of the three, and is not yet in the product.** It needs `Load.SacksWaitLonger*` and src/sctp/README.md changed with it, and then ten seeds of `ten-pairs`.
 
 ## The rig
 

@@ -139,7 +139,7 @@ A peer's timeout follows our slowest SACKs. These are all the runs of a trial on
 | 11 | 309, 737, 313, 254 | 901, 1,174, 565, 311 | 4 of 8 | 8.7 to 9.0 |
 
 The host kept the cores waiting for 11 s in the last four runs at 55 ms, and for 16 s in the first four at 11. The waits over 700 ms all began before the cut, so IP has too little reserve.
-**25 ms is the best of the three, and is not yet in the product.** It needs `Load.SacksWaitLonger*` and src/sctp/README.md changed with it, and then ten seeds of `ten-pairs`.
+**25 ms is the best of the three, and the product now takes it.**
 
 ## The rig
 

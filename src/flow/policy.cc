@@ -161,8 +161,10 @@ void Policy::Batch() {
   pace_.linger = std::max(OfMilliseconds(std::min(1.5 * (input_wait_ms_ - 10), longest_ms)),
                           GrowWithRate(kHeavyRate, kUsualLinger));
   regulator_.SetLinger(pace_.linger);
-  // A SACK's wait delays no message, so at the highest rates it begins with the longest (journal/fewer-packets.md).
-  const Duration affordable = GrowWithRate(2 * kHeavyRate, OfMilliseconds(longest_ms)) - AnswersWait();
+  // A SACK's wait delays no message, and saves packets. But a peer's timeout follows our slowest SACKs, and that is how
+  // long a message waits which it sent to a dead machine (journal/where-the-time-goes.md).
+  constexpr Duration kLongestExtraSackDelay = 15ms;
+  const Duration affordable = GrowWithRate(2 * kHeavyRate, kLongestExtraSackDelay) - AnswersWait();
   pace_.extra_sack_delay = std::max<Duration>({affordable, pace_.linger - kUsualLinger, 0s});
 }
 

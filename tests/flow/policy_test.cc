@@ -92,10 +92,10 @@ TEST_F(Load, SacksWaitLongerAtTheHighestRatesButLessByWhatTheirPacketsHaveWaited
   Run(1s, 170);
   EXPECT_EQ(pace_.extra_sack_delay, 0s);
   Run(1s, 300);
-  EXPECT_EQ(pace_.extra_sack_delay, 45ms);
+  EXPECT_EQ(pace_.extra_sack_delay, 15ms);
   host_.packets_wait = 8ms;
   Run(100ms, 300);
-  EXPECT_EQ(pace_.extra_sack_delay, 37ms);
+  EXPECT_EQ(pace_.extra_sack_delay, 7ms);
 }
 
 TEST_F(Load, SacksWaitAsLongAsOtherOutputLingers) {

@@ -3,7 +3,7 @@
 There is one entry for each decision. It begins with the decision in three sentences, and goes on to the problem, what was tried, the numbers, and what we guessed wrong.
 Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
 Entries before [shards](shards.md) say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
-The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
+The [glossary](../docs/concepts/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
 ## Twenty decisions that explain the design
 

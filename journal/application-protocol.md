@@ -7,7 +7,7 @@ skips what it has had.
 What this entry says of salvage was replaced by [the spool](spool.md), and an application can now [commit each association by
 itself](commit-per-association.md).
 
-The protocol itself is in [docs/application-protocol.md](../docs/application-protocol.md). These are the choices behind
+The protocol itself is in [docs/application-protocol.md](../docs/internals/application-protocol.md). These are the choices behind
 it. Except where a test or a figure is named, the alternatives were reasoned about and not built.
 
 ## One queue for each application, not for each association

@@ -30,7 +30,7 @@ That includes a healthy peer to which the program only streams.
 | It has read a message, and still writes when the time is up. | streams for ever after a greeting | is in the middle of a long answer | The association is shut down. |
 | Likewise in a signaling protocol, or seldom, to a peer that has room. | has traffic of its own, or heartbeats | answers with thousands of messages, or slowly | The association is kept, or no such program could ever be restarted. |
 
-To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
+To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/applications/writing-an-application.md) has one.
 
 Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`,
 `test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program`, `..._of_a_busy_program[stream]`, and `test_a_fast_peer_sees_no_hole_...` with M3UA, whose twin is `..._keeps_the_association_of_an_asp_with_traffic_of_its_own`.

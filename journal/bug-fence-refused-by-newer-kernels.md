@@ -2,7 +2,7 @@
 
 Review: new, found by `tests/fresh`. Status: mended.
 
-**How it showed.** Installed as [deployment.md](../docs/deployment.md) says, on Linux 7.3, the packaged gateway ran without its fence. With shadowing it would not have started. The tests ran as root, or on 6.1.
+**How it showed.** Installed as [deployment.md](../docs/start/deployment.md) says, on Linux 7.3, the packaged gateway ran without its fence. With shadowing it would not have started. The tests ran as root, or on 6.1.
 
 **Cause.** Without `CAP_PERFMON`, that verifier does not count a buffer as initialised when a call has filled it. [Linux 6.1](bug-fence-refused-by-debians-kernel.md) lets no call write over a part of a stored word, so the buffers had been left uninitialised.
 

@@ -17,7 +17,7 @@ On real processes, with 2,000 messages in such a spool, the earlier version was 
 The tests are `LookoutTest.TellsOfTheSpoolsOfADisplacedGateway*` and `Reclaim.RelievesNoSpare*`, with a mutant. The cost is that such a spare cannot be relieved until its disk has room or the application has read the spool.
 
 **Left open.** A spare that comes too late has no address that an application knows. To hand its spool to the pair would take a new protocol, which we have not tried.
-The [runbook](../docs/runbook.md#hitlessspoolwaiting) has the operator copy the file to the standby. In a run that did so, the application got every message.
+The [runbook](../docs/operating/runbook.md#hitlessspoolwaiting) has the operator copy the file to the standby. In a run that did so, the application got every message.
 
 **Tests.** `SpoolsOfASpare.*`, `test_idle_spare_tells_prometheus_of_its_spool`, and a mutant. The scenario `late-spare` still fails.
 

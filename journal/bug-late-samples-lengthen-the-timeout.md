@@ -19,7 +19,7 @@ With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 
 
 **Cost.** One more small packet for each new usrsctp association. A peer whose samples are dropped gets none later, so a handshake that lost INITs *and* then met a wait of a second stays in its estimate. Late samples are dropped too if they are authenticated, or if their time does not show the peer's byte order, which is so for one in 4,000.
 
-**Limits.** SACKs and the handshake itself must wait for the disk, so a disk that often takes tenths of a second still raises the estimate, and [the stall can pass 3 s](../docs/steering.md#what-no-gateway-can-shorten). `test_drill_bears_slow_syncs[factory-timers-*]` is expected to fail. Even with a quick disk this drill's worst wait is often 2.1 s.
+**Limits.** SACKs and the handshake itself must wait for the disk, so a disk that often takes tenths of a second still raises the estimate, and [the stall can pass 3 s](../docs/concepts/steering.md#what-no-gateway-can-shorten). `test_drill_bears_slow_syncs[factory-timers-*]` is expected to fail. Even with a quick disk this drill's worst wait is often 2.1 s.
 The first failure was not reproduced exactly. Its worst message was the last before the peer's first timeout, which points rather to a stall of the disk or of the peer's timers after that.
 
 Attacked: at first the samples waited for the latest COOKIE ACK to *any* peer, and perished behind it. After lost INITs and a slow sync, a power cut then stalled `tuned` peers for up to 3.1 s. They now wait for their own (`*DoNotWaitForAnother*`), and the same three runs stalled for 0.6 to 0.9 s.

@@ -23,7 +23,7 @@ The first new send may wait one more round trip, or 16 for a peer that lists no 
 
 **What cannot be mended.** Take a lone primary that confirms something, and whose WAL is then put back. Take another that lost power just before it would have confirmed that.
 The disk, the record and a restarted application are the same in both, and so is a peer that has no cause to speak. So the notice cannot say *what* is missing, and it comes after honest restarts too.
-[failures.md](../docs/failures.md#what-cannot-be-detected) lists what follows from that. That a send which was called *never sent* could yet arrive was [a bug of its own](bug-never-sent-is-revived.md).
+[failures.md](../docs/concepts/failures.md#what-cannot-be-detected) lists what follows from that. That a send which was called *never sent* could yet arrive was [a bug of its own](bug-never-sent-is-revived.md).
 
 What a second copy has is [kept](bug-standby-frees-what-the-wal-forgot.md), [even in parts](bug-message-split-by-old-wal.md). A forgotten send that is still in the network is [a bug of its own](bug-forgotten-send-takes-a-tsn.md).
 

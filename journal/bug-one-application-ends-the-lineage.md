@@ -14,7 +14,7 @@ A word ends the lineage only if a voucher bears it out, or if every application 
 
 **Cost.** Four frames have a field more, which older readers ignore. An attachment costs an HMAC and 49 bytes in each turn that accepts or offers something.
 An honest witness can lack proof: its library is older, or the gateway that it last heard was; the node has no key under which the library saw a later lineage; the later lineage is of another cluster and does not name this one; or all that was forgotten is a change of owner.
-If it is one of several and the others do not say the same, it waits for a restart (`stale_state`), and its successor is where it would be had it [restarted anyway](../docs/failures.md#what-cannot-be-detected), but for the `Down`s that tell it.
+If it is one of several and the others do not say the same, it waits for a restart (`stale_state`), and its successor is where it would be had it [restarted anyway](../docs/concepts/failures.md#what-cannot-be-detected), but for the `Down`s that tell it.
 
 **Failed attempts.** The first fix believed one application while the node had doubts of its own: for ten minutes after a resumption or a restored record, and while nothing confirmed it. A single gateway has those after each start.
 A voucher cannot name the owner's predecessor, because a liar can bid again under that name, and so make a sound mailbox look old. A new mailbox for the witness alone would need a lineage and a spool for each application.

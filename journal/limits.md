@@ -3,7 +3,7 @@
 Not all of these proofs have stood: see [the challenge](limits-challenged.md).
 
 Some losses, repeats and wrong answers remain because the program that must decide has the same evidence in two histories that need opposite decisions.
-Each section gives the two histories, the choice that we made, and what a design could still improve. [docs/failures.md](../docs/failures.md#limits-that-no-design-can-remove) states each for users.
+Each section gives the two histories, the choice that we made, and what a design could still improve. [docs/failures.md](../docs/concepts/failures.md#limits-that-no-design-can-remove) states each for users.
 
 The proofs assume only this. Messages are stored on the pair's two machines, and an application may run on them too. Any process can be paused, and any packet delayed, for any time.
 A message that was SACKed must reach the application if a copy survives, without waiting for a machine or a process that may never return.
@@ -318,7 +318,7 @@ The manual sums these up for operators. [The challenge](limits-challenged.md) ha
 | A spool is `damaged` if one machine has lost the end of its WAL, though the other disk may have everything. | [The same is left](closing-the-seal.md#a-lost-last-file-is-damaged-though-the-other-disk-may-have-everything) if the lost part had messages that the other disk had yet to sync. |
 | A worker that sends outside a commit, and leaves an event unconsumed, cannot give up that association. | The send may have answered that event, which must then not come again. Or the answer is still to come, and it must. |
 | A deposed owner can go on reading a spool, though it cannot release it. | It may be paused with the messages in hand. |
-| A lone primary that is cut off from its mate and the arbiter goes on beside the mate's new lineage, if no network carries [the search](../docs/deployment.md#what-to-open-in-a-firewall) and no application reaches both. No message is lost or repeated by that. | It hears the same as if the other two were dead, and the mate hears the same as if it were dead. To stop the one would drop the calls of every lone primary in an outage of the arbiter. To hold back the other would prolong every outage until an operator comes. |
+| A lone primary that is cut off from its mate and the arbiter goes on beside the mate's new lineage, if no network carries [the search](../docs/start/deployment.md#what-to-open-in-a-firewall) and no application reaches both. No message is lost or repeated by that. | It hears the same as if the other two were dead, and the mate hears the same as if it were dead. To stop the one would drop the calls of every lone primary in an outage of the arbiter. To hold back the other would prolong every outage until an operator comes. |
 | `max_deliveries` can set an innocent message aside, as `suspect`. You can feed it back. | An instance that something else kills each time that it has the message looks like one that the message kills, however often that is tried. To set nothing aside lets one message block its share until you come. |
 | An application can let one peer exceed `peer_send_memory`, within its own part of `send_memory`. | A library that ignores the limit sends the same as one whose program has opened the reserve for its last answers. |
 | Under `hitless exec` without a [contract](../docs/exec.md#the-guarantee), messages that were done are in doubt beside those that were not, a held request gets no answer until you feed it back, and one that is held for longer than it is [retained](../docs/exec.md#retained-reads) dies with its program. | A program that has finished a message and one that still holds it can make the same calls. To give it again repeats it in the first, to forget it loses it in the second, and no disk keeps every message for ever. |

@@ -23,7 +23,7 @@ leader froze, 25 times over, on loopback.
 
 The last leaves room for a split vote, which one run below had. The floor of 315 ms is ours: the first swap is forwarded
 to the dead leader and lost, and the node repeats it after 250 ms. The price is that an etcd short of processor time
-elects more often, as ours did on two cores while 600 gateways started at once. [Deployment](../docs/deployment.md#with-etcd)
+elects more often, as ours did on two cores while 600 gateways started at once. [Deployment](../docs/start/deployment.md#with-etcd)
 gives these settings, the drill uses them, and a test keeps the two alike. `hitless doctor` cannot check them, because
 etcd does not tell a client its timers.
 

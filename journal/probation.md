@@ -83,7 +83,7 @@ released. So its heartbeats, which are shorter, are refused.
 
 ## What is left
 
-[docs/failures.md](../docs/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too,
+[docs/failures.md](../docs/concepts/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too,
 and no peer that gives the WAL away.
 
 **The forgotten association.** An association that was opened in the lost moment goes on sending packets under a tag of ours.

@@ -1,6 +1,6 @@
 # The documented procedures, followed under load
 
-Someone who wrote none of the code followed [operations.md](../docs/operations.md) and [the runbook](../docs/runbook.md) at 36d93bf, on a site of [the rig](../tests/promises/README.md).
+Someone who wrote none of the code followed [operations.md](../docs/operating/operations.md) and [the runbook](../docs/operating/runbook.md) at 36d93bf, on a site of [the rig](../tests/promises/README.md).
 It carried 400 associations and 8,000 messages a second each way, and every message was checked. The commands were the documents', with this site's addresses.
 SIGTERM and a new process stood in for `systemctl`. A ✓ means that no call dropped, no message waited for 3 s, and the commands said what the documents do. "And a cut" means that the primary then lost power.
 

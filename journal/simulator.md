@@ -198,6 +198,6 @@ unproven, so a loss went unreported. A resumption now only adds to the probation
   a peer's 8 KB window at one chunk for each round trip. The check and the workload are unchanged.
 - At d1f74ed, `--class rollback` failed one seed of 600,000 (570551771): a message of the forgotten moment is lost unreported. We take it for
   the gap acknowledgement below, and have not traced it. Earlier ranges also had a single gateway serve a lineage that it had given up,
-  and a deposed primary's tail delivered under another id. [failures.md](../docs/failures.md) lists all three, and no check excuses them.
+  and a deposed primary's tail delivered under another id. [failures.md](../docs/concepts/failures.md) lists all three, and no check excuses them.
 - Two more are in that document and were not mended, though no seed shows them now: a forgotten gap acknowledgement (609975 at f740438),
   and a new instance that gets from a second copy what its predecessor had to skip.

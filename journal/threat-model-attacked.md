@@ -1,6 +1,6 @@
 # An attack on the threat model
 
-Somebody who wrote none of the fixes went through [the threat model](../docs/threat-model.md) at 82d8948, in about a quarter of an hour on a busy host.
+Somebody who wrote none of the fixes went through [the threat model](../docs/operating/threat-model.md) at 82d8948, in about a quarter of an hour on a busy host.
 **Not every line holds, and many had no new attack.** Every test case that it names was run again, and passed. The fuzzers were not run.
 The line about the status, and etcd's password, were attacked again at 60c4de4. The three broken lines are still broken.
 

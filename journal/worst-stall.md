@@ -9,7 +9,7 @@ Inbound ones wait for the peer. A `tuned` peer goes on sending new DATA to the d
 there: 100 + 200 + 400 ms. Between timeouts that path's window is one packet, so a busy association's backlog waits the
 whole 700 ms. Such a peer had been measured at 0.70 s against an ideal gateway. We looked for a conformant way to bring the third
 timeout forward or to hold new DATA off the path, and found none: fast retransmission stays on the same path, and a closed
-window only delays the timeouts. Only adoption and shadowing get below 700 ms ([docs/steering.md](../docs/steering.md)).
+window only delays the timeouts. Only adoption and shadowing get below 700 ms ([docs/steering.md](../docs/concepts/steering.md)).
 
 **The problem.** One run of `card-failure` showed 905 ms, against a limit of 1,000. Thirty short runs (rated load, churn,
 power-off 3 s after set-up, 8-core machines, new seeds) gave 676 to 1,101 ms, 21 of them above 800. The worst message was

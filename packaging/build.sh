@@ -12,7 +12,7 @@ git ls-files -z | xargs -0 cp --parents --no-dereference --target-directory "$fo
 git describe --always --dirty --abbrev=8 --exclude='*' >"$folder/source/cmake/commit.txt"
 
 cd "$folder/source"
-mv packaging/debian .
+cp -r packaging/debian .
 dpkg-buildpackage --build=binary --no-sign
 cd ..
 rm -rf source

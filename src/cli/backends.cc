@@ -11,7 +11,8 @@ namespace {
 // A new primary's proxy takes a moment to begin.
 absl::StatusOr<Json> AskForPools(const host::Config& config, Pair& pair) {
   if (config.pools.empty())
-    return absl::InvalidArgumentError("The configuration has no [pool.NAME]. docs/proxy.md says how to write one.");
+    return absl::InvalidArgumentError(
+        "The configuration has no [pool.NAME]. docs/applications/proxy.md says how to write one.");
   for (const Instant give_up = host::Now() + 3s;; pair.Refresh()) {
     const absl::StatusOr<const Node*> primary = pair.Primary();
     const Json pools = primary.ok() ? (*primary)->status->value("pools", Json::array()) : Json::array();

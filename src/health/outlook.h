@@ -5,7 +5,7 @@
 #include "pair/settings.h"
 #include "sctp/context/status.h"
 
-// What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
+// What would move each association's traffic if a machine failed now. The times are those of docs/concepts/steering.md.
 namespace hitless::health {
 
 enum class FailoverMethod : uint8_t { kShadowing, kAdoption, kSetPrimary, kPeerTimers, kNotNeeded, kNone };

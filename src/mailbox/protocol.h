@@ -12,7 +12,7 @@
 #include "sctp/state/standing_orders.h"
 #include "sctp/types/sends.h"
 
-// The frames between the client library and a gateway, as records of base/codec.h. See docs/application-protocol.md.
+// The frames between the client library and a gateway, as records of base/codec.h. See README.md.
 namespace hitless::mailbox::frame {
 
 inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"

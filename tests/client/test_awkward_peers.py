@@ -14,7 +14,7 @@ import pytest
 from rig import BIN, TIMEOUT_S
 from test_examples import COUNTERS, ECHOES, expect, send
 
-_PAGES = {"readme": "README.md", "guide": "docs/writing-an-application.md"}
+_PAGES = {"readme": "README.md", "guide": "docs/applications/writing-an-application.md"}
 _PROGRAMS = ECHOES | COUNTERS | {"m3ua": [BIN / "hitless-m3ua", "1"]}
 _ALL = [*_PAGES, *_PROGRAMS]
 

@@ -1,4 +1,4 @@
-"""What `hitless exec` still promises where no design can know more. docs/failures.md has the proofs."""
+"""What `hitless exec` still promises where no design can know more. docs/concepts/failures.md has the proofs."""
 
 import os
 import signal

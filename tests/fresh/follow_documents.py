@@ -85,17 +85,17 @@ def main(tree):
     with machines.booted(tree) as site:
         began = time.monotonic()
         for heading in ("1. Install", "2. Configure", "3. Start"):
-            follow(site, blocks("deployment.md", heading))
+            follow(site, blocks("start/deployment.md", heading))
         print(f"Protected {time.monotonic() - began:.0f} s after the first command.")
         check_privileges(site["b"])
-        follow(site, blocks("deployment.md", "4. Try it"))
+        follow(site, blocks("start/deployment.md", "4. Try it"))
         assert "takeover" in site["a"].run("hitless history")
         for heading in ("Monitoring", "Upgrading"):
-            follow(site, blocks("deployment.md", heading))
-        check_restore(site, blocks("runbook.md", "The embedded arbiter"), _READ_EMBEDDED)
+            follow(site, blocks("start/deployment.md", heading))
+        check_restore(site, blocks("operating/runbook.md", "The embedded arbiter"), _READ_EMBEDDED)
 
-        follow(site, blocks("deployment.md", "With etcd"))
-        back_up, *restore = blocks("runbook.md", "etcd")
+        follow(site, blocks("start/deployment.md", "With etcd"))
+        back_up, *restore = blocks("operating/runbook.md", "etcd")
         follow(site, [back_up])
         check_restore(site, restore, _READ_ETCD)
 

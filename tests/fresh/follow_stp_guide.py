@@ -17,7 +17,7 @@ _UNTIL = 'timeout 10 sh -c "until {}; do sleep 0.1; done"'
 def main(tree):
     with machines.booted(tree) as site:
         began = time.monotonic()
-        follow(site, blocks("recipes.md", "osmo-stp under `hitless exec`"))
+        follow(site, blocks("start/recipes.md", "osmo-stp under `hitless exec`"))
         print(f"Protected {time.monotonic() - began:.0f} s after the first command.")
         site["c"].run("apt-get install -y libusrsctp-examples")
         site["c"].run("systemd-run --unit asp sh -c 'sleep 600 | /usr/lib/usrsctp/client 192.0.2.1 2905 0 0 0'")

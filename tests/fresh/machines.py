@@ -1,4 +1,4 @@
-"""The machines of docs/deployment.md: containers that boot one tree with systemd, on networks of their own."""
+"""The machines of docs/start/deployment.md: containers that boot one tree with systemd, on networks of their own."""
 
 import contextlib
 import subprocess

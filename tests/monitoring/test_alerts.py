@@ -137,5 +137,5 @@ def test_exposition_passes_promtool(scrapes):
 
 
 def test_runbook_has_an_entry_for_each_alert_and_no_other():
-    runbook = (shipped.ROOT / "docs/runbook.md").read_text()
+    runbook = (shipped.ROOT / "docs/operating/runbook.md").read_text()
     assert re.findall(r"^### (Hitless\w+)$", runbook, re.MULTILINE) == list(shipped.alerts())

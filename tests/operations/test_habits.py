@@ -111,7 +111,7 @@ def fields_of(value):
 
 def test_commands_find_the_file_that_was_named_and_every_field_of_the_status_is_documented(site):
     eventually(lambda: site.a.status()["applications"])
-    page = (Path(__file__).parents[2] / "docs/status.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/reference/status.md").read_text()
     assert [field for field in fields_of(json.loads(site.a.get("/status")[1])) if f"`{field}`" not in page] == []
 
     def run(*command):

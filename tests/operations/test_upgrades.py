@@ -40,7 +40,7 @@ def _leave_spool(gateway):
 
 
 def _install(operator, node, program):
-    """The steps of docs/deployment.md."""
+    """The steps of docs/start/deployment.md."""
     gateway = getattr(operator.site, node)
     operator.programs[node] = program
     operator.run("check", node=node)

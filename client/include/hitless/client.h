@@ -11,7 +11,7 @@ inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::m
 
 // An application's attachment to a pair. A thread of its own keeps a connection to each machine and follows the
 // primary, so a takeover shows only as a short delay. Any thread may call any method, but one at a time should receive
-// and commit. docs/writing-an-application.md is the guide.
+// and commit. docs/applications/writing-an-application.md is the guide.
 //
 // Another thread may read and release a spool. It must then drop its unreleased batch at each new Spooled, or tell
 // repeats by name. The library's own thread blocks all signals.
@@ -88,7 +88,7 @@ class Client {
   virtual Status ReleaseSpool(std::chrono::nanoseconds timeout = kForever) = 0;
 
   // For `hitless exec`. Has the pair keep messages for `hitless mailbox`, or withdraws them, ahead of any later commit.
-  // docs/application-protocol.md has the format. Returns a number, or zero if no gateway can be asked now.
+  // src/mailbox/protocol.h has the format. Returns a number, or zero if no gateway can be asked now.
   virtual uint64_t SetAside(std::span<const uint8_t> change) = 0;
   virtual Status SetAsideOutcome(uint64_t number) = 0;  // kTimedOut while it is open; kQueueFull if there was no room
 

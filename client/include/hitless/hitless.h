@@ -1,5 +1,5 @@
 /* The C interface of the Hitless client library. hitless/types.h and hitless/client.h say what each name means, and
- * docs/writing-an-application.md is the guide.
+ * docs/applications/writing-an-application.md is the guide.
  *
  * It is stable: no function or constant changes, hitless_options, hitless_event, hitless_error and hitless_figures grow
  * only at their ends, and the other structures do not grow at all. Timeouts are in milliseconds, and a negative one is

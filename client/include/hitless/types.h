@@ -77,7 +77,7 @@ struct Outgoing {
   uint64_t context = 0;  // the application's own, returned if the send fails
 };
 
-// The application's own values for some of its peer group's (docs/configuration.md). Zero leaves the group's.
+// The application's own values for some of its peer group's (docs/reference/configuration.md). Zero leaves the group's.
 struct Tuning {
   uint16_t outbound_streams = 0;  // these two, no more than the group's
   uint16_t inbound_streams = 0;

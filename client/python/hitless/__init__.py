@@ -1,4 +1,4 @@
-"""The Hitless client library. docs/writing-an-application.md is the guide."""
+"""The Hitless client library. docs/applications/writing-an-application.md is the guide."""
 
 from .batches import Batch
 from .client import (

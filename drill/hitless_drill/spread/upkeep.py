@@ -25,7 +25,7 @@ async def verdict(address: str, port: int) -> str | None:
 
 
 async def roll(machine: str, gateway: Program, hitless: Path, file: Path, notes: Any, at_ns: float) -> None:
-    """The steps of docs/deployment.md. Like an operator, it stops at the first that fails."""
+    """The steps of docs/start/deployment.md. Like an operator, it stops at the first that fails."""
 
     async def succeeds(step: str) -> bool:
         pipes: dict[str, Any] = {"stdout": asyncio.subprocess.PIPE, "stderr": asyncio.subprocess.STDOUT}

@@ -12,7 +12,7 @@ from ..site.program import Program
 from ..waiting import require
 from . import configuration
 
-# As docs/deployment.md tells operators to set them. Nobody takes over while etcd has no leader.
+# As docs/start/deployment.md tells operators to set them. Nobody takes over while etcd has no leader.
 ETCD_ELECTIONS = {"heartbeat-interval": "10", "election-timeout": "150", "pre-vote": "true"}
 
 

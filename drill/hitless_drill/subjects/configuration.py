@@ -1,4 +1,4 @@
-"""The gateway's configuration file for a run. docs/configuration.md has the keys."""
+"""The gateway's configuration file for a run. docs/reference/configuration.md has the keys."""
 
 import json
 import secrets

@@ -9,7 +9,7 @@
 #include "node/config.h"
 #include "proxy/settings.h"
 
-// What the configuration file says; docs/configuration.md describes it key by key.
+// What the configuration file says; docs/reference/configuration.md describes it key by key.
 namespace hitless::host {
 
 struct Machine {

@@ -6,7 +6,8 @@ namespace hitless::sim {
 
 // A peer goes back to a network that it has found dead only when its own heartbeat there is answered. If the other
 // network fails before that heartbeat is due, the peer is stranded: all that it sends goes where no machine can hear
-// it, whatever the gateway does (docs/steering.md). Its association's 3 s begin once it sends where it can be heard.
+// it, whatever the gateway does (docs/concepts/steering.md). Its association's 3 s begin once it sends where it can be
+// heard.
 class Strandings {
  public:
   explicit Strandings(Site& site) : site_(site) {}

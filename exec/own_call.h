@@ -6,6 +6,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "posted_output.h"
+
 // How the preloaded library spares a system call the round trip through the seccomp filter and the sidecar.
 namespace hitless::exec {
 
@@ -28,13 +30,16 @@ inline uint64_t IdentityOf(const struct stat& file) { return (uint64_t{file.st_d
 // What the sidecar's fence tells the library.
 struct FenceCommons {
   std::atomic<uint64_t>& PlaceOf(uint64_t identity) { return inside[identity % inside.size()]; }
-  bool holds_output() const { return output_passed != output_taken; }
+  bool holds_output() const { return !posted.is_empty() || output_passed != output_taken; }
+  size_t unused_output() const { return output.size() - (output_taken - output_passed); }
   // Whether a write must go by way of the sidecar though nothing is held, since it could block on the journal.
   bool guards_log(int descriptor) const { return output_is_journal && (descriptor == 1 || descriptor == 2); }
 
   // Bytes of standard error. No later write may overtake those that the sidecar has yet to pass on.
   std::atomic<uint64_t> output_taken, output_passed;
   bool output_is_journal;
+  std::atomic<uint64_t> postable;  // the identity of standard error, while writes to it may be posted
+  PostedOutput posted;             // They come after those that have been taken.
   // Some of the pipes and sockets that have been found to lead only to the program itself.
   std::array<std::atomic<uint64_t>, 1024> inside;
   // A copy of the held bytes of standard error, as a ring, in case the sidecar is killed.

@@ -94,5 +94,19 @@ Our generator keeps 16 registrations with unknown GUTIs open, which the AMF answ
 
 An effect behind a held line used to look once a millisecond whether that was written. The thread that writes it now rings. The synchronous wake-up gained nothing that we could see, and was removed.
 
-**The target, half of the rate over a local socket, is missed: it is 6 to 7%.** An earlier study had 35%, on a host where the AMF itself took 1.3 ms for a message. Here it takes 0.1, its 16 stopped writes take 0.55, and the round trip 0.75.
+**With the log file it is 6 to 7% of the rate over a local socket, and the target is half.** An earlier study had 35%, on a host where the AMF itself took 1.3 ms for a message. Here it takes 0.1, its 16 stopped writes take 0.55, and the round trip 0.75.
 Half is within reach only if the program's own work takes as long as the other two. To hold writes to files and sockets, as those to standard error are held, would spare the round trip. It was not built: a program would be told that it has stored what it has not.
+
+## Lines of the log go through shared memory
+
+The 35% were another method, and no regression: run alike, 8d79fdb8 and today's code give the same. The AMF's eight lines for a message are the whole cost. With its log file each message waits for the pair. Without that file, each line still stopped in the filter.
+
+So the library now posts a short write to standard error in a ring (`exec/posted_output.h`), with the value of `steps` as its mark. It also stands in front of `fputs`, `fwrite` and `fprintf`, since stdio's own writes never pass it.
+The filter stays behind all of that. A write that is too long, or finds the ring full or in use, stops there as before, and the sidecar empties the ring before it looks at any call.
+
+| option | outcome |
+| --- | --- |
+| Let the sidecar take the mark when it finds the line | Wrong. A line about committed work would be marked `undone:` if the next message had been read meanwhile. |
+| Let the library write into the ring of held bytes | It needs a lock that the sidecar takes too, and a stopped program could hold that. |
+| Replace the `write` in stdio's table of functions | It would cover every stream, but rests on glibc's layout, and on making its read-only data writable. |
+| An option that declares a file to be a log | Needless. The program can log to standard error, and that can be the file. |

@@ -130,9 +130,9 @@ bool IsPlainFile(pid_t thread, int descriptor) {
   return fs::is_regular_file(PathOf(thread, descriptor), error);
 }
 
-bool IsNullDevice(const struct stat& file) { return S_ISCHR(file.st_mode) && file.st_rdev == makedev(1, 3); }
-
 }  // namespace
+
+bool IsNullDevice(const struct stat& file) { return S_ISCHR(file.st_mode) && file.st_rdev == makedev(1, 3); }
 
 const std::set<pid_t>& InheritedChildren() {
   static const std::set<pid_t> inherited = [] {

@@ -28,6 +28,7 @@ pid_t ProcessOf(const seccomp_notif& call);
 bool AsksForConnection(const seccomp_notif& call);
 bool SendsKill(const seccomp_notif& call);
 bool OpensSctp(const seccomp_notif& call);
+bool IsNullDevice(const struct stat& file);
 // The bytes of a `write` or `writev`, if they can be read and are at most so many.
 std::optional<std::string> ReadWritten(const seccomp_notif& call, size_t most);
 

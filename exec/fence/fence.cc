@@ -38,6 +38,7 @@ void Fence::OnCalls() {
 }
 
 void Fence::OnCall(const seccomp_notif& call) {
+  output_.HoldPosted(work_);
   if (AsksForConnection(call)) return Connect(call);
   if (OpensSctp(call)) return Refuse(call);
   may_have_sent_kill_ |= SendsKill(call);
@@ -89,6 +90,7 @@ void Fence::Refuse(const seccomp_notif& call) {
 }
 
 void Fence::Turn() {
+  output_.HoldPosted(work_);
   output_.SetAwaited(!waiters_.empty());
   output_.Release(work_);
   if (!waiters_.empty()) work_.NoteStir();
@@ -108,6 +110,8 @@ void Fence::Turn() {
 }
 
 void Fence::Finish() {
+  commons_.postable = 0;
+  output_.HoldPosted(work_);
   output_.Release(work_);
   output_.Finish();
 }

@@ -1,5 +1,6 @@
 #include "fence/held_output.h"
 
+#include "fence/effects.h"
 #include "fence/standard_error.h"
 #include "sidecar/system.h"
 
@@ -18,10 +19,11 @@ std::string Marked(std::string_view mark, std::string_view text, bool& in_marked
 
 }  // namespace
 
-void HeldOutput::Salvage(const FenceCommons& commons) {
+void HeldOutput::Salvage(FenceCommons& commons) {
   std::string text;
   for (uint64_t at = commons.output_passed; at < commons.output_taken; ++at)
     text += commons.output[at % commons.output.size()];
+  commons.posted.TakeAll([&](const std::string& posted, uint64_t) { text += posted; });
   if (!text.empty() && !text.ends_with('\n')) text += '\n';
   bool in_marked_line = false;
   PrintAndWait(Marked(kInDoubt, text, in_marked_line));
@@ -29,6 +31,7 @@ void HeldOutput::Salvage(const FenceCommons& commons) {
 
 HeldOutput::HeldOutput(FenceCommons& commons) : commons_(commons) {
   commons.output_is_journal = IsStandardErrorTheJournal();
+  if (struct stat file{}; fstat(STDERR_FILENO, &file) == 0 && !IsNullDevice(file)) commons.postable = IdentityOf(file);
 }
 
 HeldOutput::~HeldOutput() {
@@ -36,16 +39,15 @@ HeldOutput::~HeldOutput() {
   FlushStandardError();
 }
 
-size_t HeldOutput::unused() const { return commons_.output.size() - (commons_.output_taken - commons_.output_passed); }
-
 size_t HeldOutput::room() const {
   if (has_failed_) return 0;
-  return commons_.output_is_journal ? commons_.output.size() : unused();
+  if (commons_.output_is_journal) return commons_.output.size();
+  return std::max(commons_.unused_output(), PostedOutput::kSize) - PostedOutput::kSize;
 }
 
 void HeldOutput::Hold(std::string text, uint64_t mark) {
   if (text.empty()) return;
-  if (text.size() > unused()) {
+  if (text.size() > commons_.unused_output()) {
     dropped_ += text.size();
     return;
   }
@@ -55,8 +57,14 @@ void HeldOutput::Hold(std::string text, uint64_t mark) {
   held_.push_back({std::move(text), mark});
 }
 
+void HeldOutput::HoldPosted(OpenWork& work) {
+  if (commons_.posted.is_empty()) return;
+  commons_.posted.TakeAll([this](std::string text, uint64_t mark) { Hold(std::move(text), mark); });
+  work.Await(OpenWork::Urgency::kOutput);
+}
+
 void HeldOutput::Release(const OpenWork& work) {
-  if (dropped_ != 0 && unused() > commons_.output.size() / 2)
+  if (dropped_ != 0 && commons_.unused_output() > commons_.output.size() / 2)
     Log("The journal was stuck, and {} bytes of the program's log are missing.", std::exchange(dropped_, 0));
   while (!held_.empty()) {
     const OpenWork::Fate fate = work.FateOf(held_.front().mark);
@@ -71,7 +79,10 @@ void HeldOutput::PassOldest(bool undone) {
   const size_t size = text.size();
   if (!undone) EndMarkedLine();
   Print(undone ? Marked(kUndone, text, in_marked_line_) : std::move(text), [this, size](bool is_written) {
-    if (!is_written) has_failed_ = true;
+    if (!is_written) {
+      has_failed_ = true;
+      commons_.postable = 0;
+    }
     commons_.output_passed += size;
     if (is_awaited_) eventfd_write(bell_.get(), 1);
   });

@@ -22,7 +22,7 @@ class HeldOutput {
   static constexpr std::string_view kInDoubt = "hitless exec: in doubt: ";
 
   // Writes what a sidecar that was killed had not passed on. That work may or may not have been committed.
-  static void Salvage(const FenceCommons& commons);
+  static void Salvage(FenceCommons& commons);
 
   explicit HeldOutput(FenceCommons& commons);
   ~HeldOutput();  // It flushes standard error.
@@ -30,6 +30,7 @@ class HeldOutput {
   // The longest write that it takes now: none once one has failed, so that the program meets such a failure itself.
   size_t room() const;
   void Hold(std::string text, uint64_t mark);
+  void HoldPosted(OpenWork& work);
   void Release(const OpenWork& work);
   // While it is awaited, the bell is rung whenever a write has been passed on.
   void SetAwaited(bool is_awaited) { is_awaited_ = is_awaited; }
@@ -45,7 +46,6 @@ class HeldOutput {
 
   void PassOldest(bool undone);
   void EndMarkedLine();
-  size_t unused() const;
 
   FenceCommons& commons_;
   std::deque<Piece> held_;

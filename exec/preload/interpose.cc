@@ -221,10 +221,12 @@ ssize_t send(int fd, const void* data, size_t size, int flags) {
 }
 ssize_t write(int fd, const void* data, size_t size) {
   const iovec piece{const_cast<void*>(data), size};
+  if (const ssize_t posted = PostToLog(fd, &piece, 1); posted >= 0) return posted;
   return HITLESS_ROUTE_WRITE(write, SendFrom(handle, &piece, 1), CallUnfenced(SYS_write, fd, data, size), fd, data,
                              size);
 }
 ssize_t writev(int fd, const iovec* pieces, int count) {
+  if (const ssize_t posted = PostToLog(fd, pieces, count); posted >= 0) return posted;
   return HITLESS_ROUTE_WRITE(writev, SendFrom(handle, pieces, count), CallUnfenced(SYS_writev, fd, pieces, count), fd,
                              pieces, count);
 }

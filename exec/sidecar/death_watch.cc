@@ -35,7 +35,7 @@ void KillThoseThatMap(const std::string& name) {
   }
 }
 
-void WatchForDeath(int line, const FenceCommons& commons, const std::string& commons_name) {
+void WatchForDeath(int line, FenceCommons& commons, const std::string& commons_name) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_BLOCK, &all, nullptr);
@@ -52,7 +52,7 @@ void WatchForDeath(int line, const FenceCommons& commons, const std::string& com
 }  // namespace
 
 // The first process of a namespace takes all others with it.
-DeathWatch::DeathWatch(const FenceCommons& commons, const std::string& commons_name) {
+DeathWatch::DeathWatch(FenceCommons& commons, const std::string& commons_name) {
   std::array<int, 2> ends{};
   if (getpid() == 1 || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return;
   line_ = Descriptor(ends[0]);

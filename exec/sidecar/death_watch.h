@@ -14,7 +14,7 @@ class DeathWatch {
  public:
   // Before any thread is started, and before the sidecar becomes a subreaper, since the watch must not be its child.
   // The program's processes are those that map the memory file of that name.
-  DeathWatch(const FenceCommons& commons, const std::string& commons_name);
+  DeathWatch(FenceCommons& commons, const std::string& commons_name);
   ~DeathWatch();  // It then does nothing.
 
  private:

@@ -90,6 +90,10 @@ class FenceTest : public ::testing::Test {
     work.fates[work.mark] = Fate::kSafe;
     RunToEnd();
   }
+  bool Post(std::string text, uint64_t mark) {
+    const iovec piece{text.data(), text.size()};
+    return commons.posted.Post({&piece, 1}, mark);
+  }
   std::string Output() const {
     FlushStandardError();
     return TextOf(folder / "output");
@@ -225,6 +229,34 @@ TEST_F(FenceTest, OutputThatIsTooLongToHoldWaitsAndKeepsItsPlace) {
   MakeSafe();
   fence->Finish();
   EXPECT_TRUE(Output() == "first" + much + "last");
+}
+
+TEST_F(FenceTest, PostedLineHasTheFateOfItsOwnMarkAndKeepsItsPlace) {
+  ASSERT_TRUE(Post("one\n", 1) && Post("two\n", 2));
+  work.mark = 2;
+  work.fates[1] = Fate::kSafe;
+  Start([] { Put(STDERR_FILENO, "three\n"); });
+  RunToEnd();
+  ASSERT_TRUE(Post("four\n", 2));
+  fence->Finish();
+  EXPECT_EQ(Output(), fmt::format("one\n{0}two\n{0}three\n{0}four\n", HeldOutput::kUndone));
+}
+
+TEST_F(FenceTest, PostedLinesComeWholeThoughTheirMemoryFillsAgainAndAgain) {
+  work.fates[1] = Fate::kSafe;
+  std::string all;
+  for (int round = 0, number = 0; round < 3; ++round) {
+    for (std::string line; Post(line = fmt::format("line {}\n", ++number), 1);) all += line;
+    fence->Turn();
+  }
+  EXPECT_GT(all.size(), PostedOutput::kSize);
+  EXPECT_TRUE(Output() == all);
+}
+
+TEST_F(FenceTest, PostedLineOutlivesAKilledSidecar) {
+  ASSERT_TRUE(Post("one\n", 1));
+  HeldOutput::Salvage(commons);
+  EXPECT_EQ(Output(), fmt::format("{}one\n", HeldOutput::kInDoubt));
 }
 
 TEST_F(FenceTest, FileInPlaceOfStandardOutputIsNoOutput) {

@@ -115,7 +115,7 @@ The tests of `Throttle`, `LoadController` and `BackPressure` are now those of `t
 
 ## A living twin tells of the deposition
 
-`PausedOwner.KeepsWhatMayBeTheLastCopy*` with a twin demanded the very repeat that [is now mended](sends-in-doubt.md#a-living-twin-tells-of-the-deposition). Its twin now dies first, and its assertions are the same. `OwnerWithALivingSuccessor.*` has the living twin. Nobody else has checked this yet.
+`PausedOwner.KeepsWhatMayBeTheLastCopy*` with a twin demanded the very repeat that [is now mended](sends-in-doubt.md#a-living-twin-tells-of-the-deposition). Its twin now dies first, and its assertions are the same. `OwnerWithALivingSuccessor.*` has the living twin. It is [checked](#the-last-check).
 
 ## The proxy's servers
 
@@ -184,12 +184,30 @@ A tester who had written none of them read the diff of `tests/` and `drill/` sin
 | **In no list:** `VethChecksums.*`, `Barrier.*`, `HugePages.*`, `compatibility_test.cc`, the mutants' paths | The same assertions on new interfaces. The link's type 13 was never released. |
 | **In no list:** the judge's `cpu_us_per_message` | It is now that of each moment's primary, and not of the busier machine. That is higher across a takeover, and so fairer. |
 
-The tester's own changes, **which nobody else has checked:** the two tightenings above; `app.cc` reads its library's own spool while it is no owner; and `proxied.py` lets a killed backend have sent, once, the one message that it had yet to log.
+The tester's own changes, which [another has checked](#the-last-check): the two tightenings above; `app.cc` reads its library's own spool while it is no owner; and `proxied.py` lets a killed backend have sent, once, the one message that it had yet to log.
 
 ## The takeover at the peak
 
-Nobody else has checked these yet.
+They are [checked](#the-last-check).
 
 - `sim.keeps_the_standby_and_the_3_s_through_surges` is strict again, with the same seeds and no `--known-bug`.
 - `Compatibility.*` no longer lists the link's type 13, which no release has sent, and lists the library's new frame 23.
 - `TcbTable.RecencySurvivesTheErasingOfOthers` calls `MostUrgent`, and expects the same orders.
+
+## The last check
+
+A model that had written none of these read their diffs. It ran no mutant for them.
+
+| change | verdict |
+| --- | --- |
+| `check.cc` in d990bc7c | Stricter, and only that: each new condition narrows an old excuse. A tenure that got no message has no lineage, and keeps the former excuse. |
+| `app.cc` reads its library's own spool while it is no owner | Sound. It takes any spool that a twin is told of for the library's own. So a wrong announcement would show only by its repeats, but the simulator checks the announcement. |
+| `proxied.py` in 95c5f28f | Sound. It excuses one number for each killed backend, and only if that came once. Nothing can check that message's bytes. |
+| The simulator's ledger in 20e799f2 | Stricter than the rule that it replaced. It is still wider than `check.cc`: any instance's `Down` counts as the warning, and so does any that a gateway gave. The notice must then have been released from a spool, so no send can vanish by that. |
+| `RequestsYield*` | **Weaker, since the policy is:** applications keep between an eighth and a quarter of the packets' bytes, where they had between a quarter and three quarters. The test brackets the new value more tightly than the old one did, and `RequestsThatAreFarBehind*` bounds the harm. It is no fault test, and no document promises a share. |
+| `ApplicationsWaitBeforePeersDo` | As strict. It has 10 ms in 8d79fdb8 too, so the last check erred. It only needs one request to have been read. |
+| `WhatHasBeenMade*` | Weaker: it looks after 20 turns and not one, so it no longer shows that input stops at once. |
+| `SacksWaitLonger*` | It has 15 ms again. The bound of 25 ms on the sum is gone, but the two no longer add up, and `OutputLingers*` and `SacksWaitAsLong*` hold both to 45 ms. P137 now says that the manual's 35 ms have become 55. |
+| P36 | **A real weakening, and a fair one:** the other choices repeat a notice or stop new calls, and the changelog has the upgrade step. No accepted send is dropped in silence, so P2 stands. Its wording left out two cases, which it now has: any seal that takes over 1 s, and a `Down` that was already taken. |
+| `PausedOwner.KeepsWhatMayBeTheLastCopy*` | Sound. With a living twin it demanded a repeat, and the new test forbids that. |
+| The surges, `Compatibility.*`, `TcbTable.Recency*` | As strict. The surges' command is that of 8d79fdb8, word for word. |

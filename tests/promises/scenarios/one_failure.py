@@ -48,6 +48,32 @@ SCENARIOS = {
         config="[kernel]\nfence = false",
     ),
     "etcd": Scenario(CORE + ["kill_arbiter", "switchover 4"], seconds=90, etcd=True),
+    # A site with a fleet's timers loses its networks and its power one after another.
+    "going-dark": Scenario(
+        [
+            f"{first}; off primary; wait 3; on primary"
+            for first in (
+                "during_switchover stop primary",
+                "sever primary peers; logs standby role_changed",
+                "sever primary peers; logs standby role_changed; wait 0.01-0.4",
+                "sever primary peers; wait 0.1-1",
+                "sever primary mgmt; wait 0.05-0.4; sever primary peers; wait 0.01-0.4",
+                "sever primary link; wait 0.01-0.3",
+            )
+        ],
+        seconds=90,
+        config="[failover]\nsuspect_after_ms = 400",
+    ),
+    # The gateways learn to wait long for it, and then it dies with their reads unanswered and no reset.
+    "frozen-etcd": Scenario(
+        [
+            "stop arbiter; wait 45; sever arbiter mgmt; crash arbiter; wait 1; start arbiter; wait 1; mend arbiter mgmt",
+            "power primary",
+        ],
+        seconds=0,
+        rate=1000,
+        etcd=True,
+    ),
     "clocks": Scenario(
         either("step_clock *", "step_clock * kill primary", "step_clock * switchover"), seconds=60, clock_steps=True
     ),

@@ -89,3 +89,7 @@ That is five times `suspect_after_ms`, the handicap of a node that no peer has a
 They now stand for as long as the same silence lasts, and a standby that the record has named primary goes on asking: `Pair.PeersAnswerOutlastsASwitchoverFromAPrimaryThatFallsSilent`. **That has not run on the fleet.**
 
 A twelfth pair had the same history, and only stalled. Of the 10 other pairs over 1.5 s at the cut, five shared one gateways' machine, which lost up to 66% of a second. Nobody has traced the rest.
+
+## The third run
+
+**The question.** Does that mend keep the calls of a site that goes dark unevenly? The run repeats the second, on 0e21953c.

@@ -1,7 +1,7 @@
 # Breaking the last copies, and the faster data path
 
 A tester who had written none of it ran the real programs under faults, and judged what the clients had sent and got.
-**Three flagged repeats and one wrong `Down` were found, all in [a silent owner's wait for the seal](sends-in-doubt.md#a-silent-owner-waits-for-the-seal). One repeat is still open,** and so is [a new stall](#the-simulator). No run lost, reordered or changed a message in the data path.
+**Three flagged repeats and one wrong `Down` were found, all in [a silent owner's wait for the seal](sends-in-doubt.md#a-silent-owner-waits-for-the-seal). The last repeat was [mended later](sends-in-doubt.md#one-instance-at-a-time).** There was also [a new stall](#the-simulator). No run lost, reordered or changed a message in the data path.
 
 ## The runs
 
@@ -41,7 +41,7 @@ tests/promises/overlap.py . OUT --set 'application="remote twins"' --script 'cra
 | --- | --- | --- | --- |
 | `hitless standby 0 spool give-up primary; wait 4; cont twin-1; wait 5` | The twin released 538 from the spool, and the owner got them again. | Messages were left to the spool all or none. The unit test had the owner read first. | 263560ce |
 | `cont twin-1; wait 2; deafen; hitless standby 0 spool give-up primary; wait 2; stop twin-1; listen; wait 3; cont twin-1; wait 3` | The same, with 543, from the library's own spool. | No later silence put that spool in doubt. | 4359aebe |
-| as the last, with `off standby; cont twin-1; wait 2; on standby; wait 5` in place of its `cont twin-1; wait 3` | The same, with 537. | The third lineage does not tell it what the second had released. | **open** |
+| as the last, with `off standby; cont twin-1; wait 2; on standby; wait 5` in place of its `cont twin-1; wait 3` | The same, with 537. | It believed the third lineage before that had read what the second had released. | [later](sends-in-doubt.md#one-instance-at-a-time) |
 | random storms with workers | A `Down` said that no sends were missing. They then waited for the seal, and died with their process. | A gateway's `Down` stands ahead of the library's notices, and only later ones were flagged. | 263560ce |
 
 The repeats came from reading the diff, and no random storm gives a machine up. We guessed wrongly that two living readers would race: the twin waits for an owner that it hears.

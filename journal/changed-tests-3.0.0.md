@@ -211,3 +211,11 @@ A model that had written none of these read their diffs. It ran no mutant for th
 | P36 | **A real weakening, and a fair one:** the other choices repeat a notice or stop new calls, and the changelog has the upgrade step. No accepted send is dropped in silence, so P2 stands. Its wording left out two cases, which it now has: any seal that takes over 1 s, and a `Down` that was already taken. |
 | `PausedOwner.KeepsWhatMayBeTheLastCopy*` | Sound. With a living twin it demanded a repeat, and the new test forbids that. |
 | The surges, `Compatibility.*`, `TcbTable.Recency*` | As strict. The surges' command is that of 8d79fdb8, word for word. |
+
+## The last copies
+
+| test | what changed, and why |
+| --- | --- |
+| `OwnSpool.LeavesOutWhatATwinReleasedThoughThatLineageHasEndedToo` | As an expected failure it threw the second lineage's log away, and with it the only record of the release. Like the real script, it now hands that log in after the owner has woken. It also demands that nothing is read before then. |
+| `Sealing.StaleCopyThatReturnsAfterTheReleaseIsRemovedUnread` | The names are now forgotten only after 16 later seals, so it records those first. Its assertions are the same. |
+| `Compatibility.FramesFromALibrary*` | It lists the new frame 30. |

@@ -96,6 +96,16 @@ A and the gateways receive the same for as long as they care to wait. In the sec
 **What a design can improve.** A B that is within reach can tell the new primary the names that it has committed. That makes the repeat rarer and guarantees nothing, so every application would still have to check names.
 It also has a price. B throws its state away at its next `Resumed`, and the checkpoint of that commit is lost. The spool's older checkpoint and the repeated messages are then the only way to rebuild that state. So B [now reports its checkpoints too](bug-spool-repeats-other-workers.md).
 
+## An instance sleeps for longer than the pair remembers
+
+An instance is paused with sends that it never saw accepted, and with messages that it has not given out. Meanwhile the mailbox changes hands over 512 times, or over 16 lineages end.
+
+1. Its sends were carried out, and a twin has had their notices.
+2. They never reached a gateway, and it has the only copies.
+
+Only a record of that one ownership tells them apart. An instance can sleep for any time, and nothing tells it from a dead one, so a design must either keep a record of every owner for ever, or give up one of the two histories.
+The numbers are our choice. Beyond them the library gives what it has, flagged, since that loses nothing. The same holds if over 131,072 names were released of its lineage, but then only for what the sealed copy had not yet offered.
+
 ## Two twins both keep one message
 
 The owner has a message in hand and is paused. When it wakes, the lineage has ended, and it commits.

@@ -88,8 +88,41 @@ The first version had four faults, which the simulator and an outside tester fou
 
 **What it costs.** While a machine is away, a program hears of its failed sends only when that is back or given up. If the process ends meanwhile, its unaccepted sends go with it, and so do its last copies if that machine's disk is lost too. The `Down` has warned of both.
 
-**One repeat is open.** A machine is given up, a twin releases the older copy's messages, and that lineage ends too, all while the holder of the last copies is paused. The third lineage's `Kept` then has no names, and the holder gets those messages again, flagged.
-We take it that the names of a released seal are not passed on to the next lineage. They should be, unless the seal is conclusive. `FilterSpools` should also drop what the seal accounts for once it was read, as `Decide` does.
-It must not do so by marking them as had: a message that the pair's spool still holds would then be skipped there, and lost. `OwnSpool.KnownBug*` plays the repeat in a moment.
+## One instance at a time
 
-**What is left.** The batch that a paused owner had in hand is still a limit. And a copy remembers 512 former owners, so an instance that sleeps through more than that gets its notices again, flagged.
+One repeat was still open after that. A machine is given up, a twin releases the older copy's messages, and that lineage ends too, all while the holder of the last copies is paused. The holder then got them again.
+**We had guessed that the names were not passed on to the third lineage. They were.** The library believed the first answer that it got, and the third lineage had not yet read the second's log.
+The expected failure had modelled another history: it threw the second lineage's log away, and then nobody can know.
+
+Each earlier mend had brought the next repeat, so this time we wrote the rule down, and read the code against it.
+
+> One instance at a time gives its application what a lineage has left, and it gives nothing that another has released.
+
+| what broke the rule | mend |
+| --- | --- |
+| An answer counted as soon as it had the lineage's own seal, and for a spool of the library's even without one. But the releases are in *later* lineages' logs. | Only a final answer counts: every ended lineage is sealed, and every recorded release is settled. |
+| A twin had been told of the pair's spool, and had not yet released it. The holder woke and gave the same items. For notices this needed no lost disk. | The reader tells every node of its claim (`ClaimSpool`). The holder leaves to it the notices that the spool has, and its last copies wait until the reading has ended. |
+| The primary restarted, and heard the holder's question before the reader's claim. The 1,701st random history showed that. | No answer is final while the mailbox's owner has yet to attach. |
+| A reading left out what had been released when it was *opened*. The holder then released its own spool, and died before it had reported. | The reading takes the releases anew with its first block. |
+| A conclusive seal forgot its names. But a disk can vanish within the last second, and the older copy may hold messages that it had not offered, so no number accounts for them. | The latest 16 lineages keep their names, as far as they fit one answer. |
+| Notices that had been decided, and not yet taken, outlasted the next silence. | They go back, and are decided again. |
+| A hang was doubted once, at its start, and the reader went on only after that. | The library keeps asking while the application hangs. To read its own spool counts as work. |
+| A gateway's notice that the older copy lacked was given, though a twin had released the same send from the spool. | The answer has the sends' names too. Such a notice also waits while the spool is being read, which only the random histories showed. |
+| After a partial release the holder dropped all that the copy accounted for, and gave the later messages ahead of those. | Until all is released, only names drop a message. |
+
+The claim works like Dekker's flags. The reader claims, and then looks for instances to wait for. A holder reports that it has something, and then asks for claims. If each sees the other, the reader gives way.
+
+| option | outcome |
+| --- | --- |
+| Last copies always wait until the pair's spool is released. | Rejected. It needs no claim, but a program that reads no spools would never get them. |
+| A fact in the log says that a spool is being read. | Rejected. It puts a commit before each reading, and must be taken back when the reader dies. |
+| The claim begins with the first `Read`, and not with `Spooled`. | Rejected. The reports would have to be gathered twice, and the second set would not fit the checkpoint that `Spooled` has given. |
+| Compare the sealed copy's last delivery, and keep no names. | Rejected. Messages that are not yet offered get new numbers when the order is made fair. |
+| **The library tells every node of its claim.** | Chosen. It outlasts a takeover and a lineage, and ends with its instance. |
+
+**What it costs.** A program that reads no spools does not hear of its accepted sends' failure if it slept while its twin was told of the spool. They stay in that spool, as if the instance had died.
+The log keeps up to 3 MB of names.
+
+**The test.** `LastCopiesHistory.*` plays random histories of three instances, and demands that each message and notice is kept exactly once, and never given after that.
+
+**What is left** are limits: what a silent instance has in hand, and [a sleep that is longer than the pair's memory](limits.md#an-instance-sleeps-for-longer-than-the-pair-remembers).

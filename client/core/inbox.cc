@@ -215,7 +215,8 @@ bool Inbox::has_uncommitted_message() const {
 }
 
 Event Inbox::TakeInDoubt() {
-  auto [lineage, send] = std::move(in_doubt_.front());
+  const Lineage lineage = in_doubt_.front().first;
+  SendFailed send = std::get<SendFailed>(std::move(in_doubt_.front().second.event.what));
   in_doubt_.pop_front();
   const auto returns = std::ranges::find(returns_, lineage, &Returns::lineage);
   if (returns != returns_.end()) returns->sends_taken.push_back({send.name});

@@ -55,7 +55,9 @@ class Inbox {
   // It follows Deposed, and outlasts the next deposition.
   void ReturnAfterDeposition(SendFailed send);
   // These have no place, need no commit and jump the queue. The first comes only behind the last Lost or Deposed.
-  void ReturnInDoubt(const Lineage& lineage, SendFailed send) { in_doubt_.emplace_back(lineage, std::move(send)); }
+  void ReturnInDoubt(const Lineage& lineage, Entry notice) { in_doubt_.emplace_back(lineage, std::move(notice)); }
+  const std::deque<std::pair<Lineage, Entry>>& in_doubt() const { return in_doubt_; }
+  std::deque<std::pair<Lineage, Entry>> TakeBackInDoubt() { return std::exchange(in_doubt_, {}); }
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
   void NoteReachability(Reachability reachability);
@@ -145,7 +147,7 @@ class Inbox {
   bool report_acceptance_;
   Fifo<Entry> entries_;
   std::deque<SendFailed> returned_;
-  std::deque<std::pair<Lineage, SendFailed>> in_doubt_;
+  std::deque<std::pair<Lineage, Entry>> in_doubt_;
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
   std::deque<Reachability> reachability_;

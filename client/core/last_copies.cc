@@ -1,5 +1,7 @@
 #include "core/last_copies.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace hitless::client {
 namespace {
 
@@ -7,10 +9,10 @@ constexpr Duration kBetweenQuestions = 50ms;
 constexpr Duration kPatienceForSeal = 1s;  // New calls wait too.
 
 bool IsMessage(const Inbox::Entry& entry) { return entry.event.As<Message>() != nullptr; }
-bool IsAny(const Inbox::Entry& /*entry*/) { return true; }
 
-std::deque<mailbox::SpoolBlock> BlocksOf(std::vector<Inbox::Entry> entries, const Introductions::All& associations) {
-  std::ranges::stable_sort(entries, {}, [](const Inbox::Entry& entry) { return entry.event.association(); });
+}  // namespace
+
+std::deque<mailbox::SpoolBlock> LastCopies::Batch::Blocks() const {
   std::deque<mailbox::SpoolBlock> blocks;
   for (const Inbox::Entry& entry : entries) {
     const Message& message = *entry.event.As<Message>();
@@ -27,50 +29,58 @@ std::deque<mailbox::SpoolBlock> BlocksOf(std::vector<Inbox::Entry> entries, cons
   return blocks;
 }
 
-}  // namespace
-
 // What one answer says of one ownership.
 class LastCopies::Finding {
  public:
   Finding(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance)
-      : is_final_(answer.is_final) {
+      : is_being_read_(std::ranges::count(answer.being_read, lineage) > 0) {
     for (const mailbox::ReleasedNames& names : answer.released) {
-      if (names.lineage == lineage) released_.AddAll(names);
+      if (names.lineage != lineage) continue;
+      released_messages_.AddAll({.messages = names.messages});
+      released_sends_.insert(names.items.begin(), names.items.end());
     }
     for (const mailbox::KeptLineage& kept : answer.lineages) {
       if (kept.lineage != lineage) continue;
       through_ = std::max(through_, kept.through);
       if (!kept.is_sealed) continue;
       const auto* const own = kept.owners.Find(instance);
-      is_final_ = true;
+      knows_requests_ = !kept.owners.all.empty();
       last_request_ = own != nullptr ? own->last_request : RequestNumber{};
-      has_passed_on_ = kept.was_read || (own != nullptr && own->is_deposed);
+      have_messages_passed_on_ = kept.is_released || (own != nullptr && own->is_deposed);
+      have_notices_passed_on_ = kept.was_read || is_being_read_ || (own != nullptr && own->is_deposed);
     }
   }
 
-  bool is_final() const { return is_final_; }
-  // Another instance may have had its notices.
-  bool has_passed_on() const { return has_passed_on_; }
+  // The reader may be about to get it. A copy that lacks a delivery may yet have its message, or its send.
+  bool MayBeInReading(const Inbox::Entry& entry) const {
+    return is_being_read_ && (entry.event.sequence != 0 || !knows_requests_);
+  }
+  // Another instance may have had them.
+  bool have_notices_passed_on() const { return have_notices_passed_on_; }
   bool Accounts(const Inbox::Entry& entry) const {
     return entry.event.sequence != 0 ? entry.event.sequence <= through_.value : entry.number <= last_request_.value;
   }
   // Another instance has had it, or will have.
   bool HasPassedOn(const Inbox::Entry& entry) const {
-    const Message* const message = entry.event.As<Message>();
-    if (has_passed_on_ && Accounts(entry)) return true;
-    return message != nullptr &&
-           released_.HasMessage(uint64_t{message->name.local_tag} << 32 | message->name.peer_tag, {message->name.tsn});
+    if (const auto* const notice = entry.event.As<SendFailed>())
+      return (have_notices_passed_on_ && Accounts(entry)) || released_sends_.contains({notice->name});
+    const MessageName& name = entry.event.As<Message>()->name;
+    return (have_messages_passed_on_ && Accounts(entry)) ||
+           released_messages_.HasMessage(uint64_t{name.local_tag} << 32 | name.peer_tag, {name.tsn});
   }
   // The other messages go to the spool all or none. To leave it only the earlier ones would put their streams out of
   // order.
   bool IsLackingMessage(const Inbox::Entry& entry) const { return IsMessage(entry) && !Accounts(entry); }
 
  private:
-  bool is_final_;
-  bool has_passed_on_ = false;
+  bool is_being_read_;
+  bool knows_requests_ = false;
+  bool have_messages_passed_on_ = false;
+  bool have_notices_passed_on_ = false;
   DeliveryNumber through_;
   RequestNumber last_request_;
-  mailbox::ReleasedNames released_;
+  mailbox::ReleasedNames released_messages_;
+  absl::flat_hash_set<mailbox::SpoolDigest> released_sends_;
 };
 
 void LastCopies::OnLoss(bool was_confirmed) {
@@ -79,29 +89,60 @@ void LastCopies::OnLoss(bool was_confirmed) {
 }
 
 void LastCopies::AddShared(const Lineage& lineage, mailbox::InstanceId instance, std::vector<Inbox::Entry> notices) {
+  question_.reset();  // Its answer would be that of the lineage which has ended.
   if (!notices.empty()) batches_.push_back({lineage, instance, std::move(notices), /*is_shared=*/true});
 }
 
+void LastCopies::SetApplicationHung(bool has_hung) {
+  if (std::exchange(has_hung_, has_hung) != has_hung) Doubt();
+}
+
 void LastCopies::Doubt() {
-  sure_since_.reset();
+  sure_since_ = aside_sure_since_ = std::nullopt;
   question_.reset();
   ask_at_ = kLongAgo;
 }
 
+void LastCopies::HoldWhatIsInDoubt() {
+  inbox_.HoldLosses(!IsSure(sure_since_));
+  if (!inbox_.in_doubt().empty() && !IsSure(aside_sure_since_)) TakeBackNotices();
+}
+
+void LastCopies::TakeBackNotices() {
+  std::vector<Batch> taken;
+  for (auto& [lineage, notice] : inbox_.TakeBackInDoubt()) {
+    if (taken.empty() || taken.back().lineage != lineage) {
+      const auto loss = std::ranges::find(losses_, lineage, &LostOwnership::lineage);
+      taken.push_back({lineage, loss != losses_.end() ? loss->tenure.instance : mailbox::InstanceId{}});
+    }
+    taken.back().entries.push_back(std::move(notice));
+  }
+  batches_.insert(batches_.begin(), std::move_iterator(taken.begin()), std::move_iterator(taken.end()));
+}
+
+std::vector<Lineage> LastCopies::InDoubt() const {
+  std::vector<Lineage> lineages;
+  const auto add = [&](const Lineage& lineage) {
+    if (std::ranges::count(lineages, lineage) == 0) lineages.push_back(lineage);
+  };
+  for (auto loss = WaitingLosses(); loss != losses_.end(); ++loss) add(loss->lineage);
+  for (const Batch& batch : batches_) {
+    if (!batch.is_shared) add(batch.lineage);
+  }
+  for (const auto& [lineage, notice] : inbox_.in_doubt()) add(lineage);
+  for (const Spool& spool : spools_) add(spool.lineage);
+  return lineages;
+}
+
 void LastCopies::Flush(Instant now, Link* primary) {
-  const bool holds_loss = inbox_.losses_waiting() > 0 && are_held();
-  if ((!holds_loss && empty()) || now < ask_at_ || silences_.is_silent() || primary == nullptr) return;
+  const bool doubts = DoubtsLosses() || !empty() || (has_hung_ && !inbox_.in_doubt().empty());
+  if (!doubts || now < ask_at_ || silences_.is_silent() || primary == nullptr) return;
   const Question due{primary, primary->generation(), silences_.count()};
   if (std::exchange(question_, due) == due) return;
   ask_at_ = now + kBetweenQuestions;
-  if (holds_loss) patient_until_ = std::min(patient_until_, now + kPatienceForSeal);
+  if (DoubtsLosses()) patient_until_ = std::min(patient_until_, now + kPatienceForSeal);
   is_patient_ = now < patient_until_ && primary->role().spool_waits.empty();
-  frame::AskKept question{++questions_};
-  for (auto loss = WaitingLosses(); loss != losses_.end(); ++loss) question.in_doubt.push_back(loss->lineage);
-  for (const Batch& batch : batches_) {
-    if (!batch.is_shared) question.in_doubt.push_back(batch.lineage);
-  }
-  for (const Spool& spool : spools_) question.in_doubt.push_back(spool.lineage);
+  const frame::AskKept question{++questions_, InDoubt()};
   if (primary->role().revision < frame::AskKept::kRevision)
     return OnAnswer({.number = question.number, .is_final = true});
   AppendRecord(primary->output(), question);
@@ -110,33 +151,36 @@ void LastCopies::Flush(Instant now, Link* primary) {
 void LastCopies::OnAnswer(const frame::Kept& answer) {
   if (!question_ || answer.number != questions_) return;
   const uint64_t silences = std::exchange(question_, std::nullopt)->silences;
-  std::erase_if(batches_, [&](Batch& batch) { return Decide(batch, answer); });
-  FilterSpools(answer);
-  spools_sure_since_ = silences;
-  if (!are_held()) return;
+  being_read_ = answer.being_read;
+  aside_sure_since_ = answer.is_final ? std::optional(silences) : std::nullopt;
+  if (has_hung_) TakeBackNotices();
+  if (answer.is_final) {
+    for (Batch& batch : std::exchange(batches_, {})) Decide(std::move(batch), answer);
+    for (const Spool& spool : spools_) Filter(spool, answer);
+  }
+  if (IsSure(sure_since_) && !has_hung_) return;
   bool is_decided = true;
   for (auto loss = WaitingLosses(); loss != losses_.end(); ++loss)
     is_decided = DecideInPlace(*loss, answer) && is_decided;
+  sure_since_ = is_decided ? std::optional(silences) : std::nullopt;
   if (!is_decided) return;
   inbox_.FlagLostMessages();
-  sure_since_ = silences;
   patient_until_ = kNever;
 }
 
-// The reader of the pair's spool does not wait for an instance that is silent or has hung.
-void LastCopies::FilterSpools(const frame::Kept& answer) {
-  for (const mailbox::ReleasedNames& names : answer.released) {
-    if (std::ranges::count(spools_, names.lineage, &Spool::lineage) == 0) continue;
-    for (const auto& [tags, tsns] : names.messages)
-      inbox_.had().Add(NameOf(names.lineage, tags, tsns), tsns.last.value);
+// No spool will give these either, so they may count as had.
+void LastCopies::Filter(const Spool& spool, const frame::Kept& answer) {
+  const Finding finding(answer, spool.lineage, spool.instance);
+  for (const Inbox::Entry& entry : spool.entries) {
+    if (finding.HasPassedOn(entry)) inbox_.had().Add(entry.event.As<Message>()->name, entry.number);
   }
 }
 
 // A reading leaves out the reader's own sends, unless the library leaves those to it.
 LastCopies::Finding LastCopies::Find(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance) {
-  const Finding finding(answer, lineage, instance);
+  Finding finding(answer, lineage, instance);
   const auto loss = std::ranges::find(losses_, lineage, &LostOwnership::lineage);
-  if (finding.has_passed_on() && loss != losses_.end()) loss->first_request = RequestNumber{UINT64_MAX};
+  if (finding.have_notices_passed_on() && loss != losses_.end()) loss->first_request = RequestNumber{UINT64_MAX};
   return finding;
 }
 
@@ -145,27 +189,32 @@ bool LastCopies::DecideInPlace(const LostOwnership& loss, const frame::Kept& ans
   inbox_.TakeBackLost(loss.lineage, [&](const Inbox::Entry& entry) { return finding.HasPassedOn(entry); });
   if (!inbox_.HasLost(loss.lineage, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))
     inbox_.TakeBackLost(loss.lineage, IsMessage);
-  if (finding.is_final() || !inbox_.HasLost(loss.lineage, IsAny)) return true;
+  const auto must_wait = [&](const Inbox::Entry& entry) { return !answer.is_final || finding.MayBeInReading(entry); };
+  if (!inbox_.HasLost(loss.lineage, must_wait)) return true;
   if (is_patient_) return false;
-  batches_.push_back({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, IsAny),
+  batches_.push_back({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, must_wait),
                       /*is_shared=*/false, loss.associations});
   return true;
 }
 
-bool LastCopies::Decide(Batch& batch, const frame::Kept& answer) {
+void LastCopies::Decide(Batch batch, const frame::Kept& answer) {
   const Finding finding = Find(answer, batch.lineage, batch.instance);
-  if (!finding.is_final()) return false;
   std::erase_if(batch.entries, [&](const Inbox::Entry& entry) {
     return finding.HasPassedOn(entry) || (batch.is_shared && finding.Accounts(entry));
   });
-  for (Inbox::Entry& entry : batch.entries) {
-    if (auto* const notice = std::get_if<SendFailed>(&entry.event.what))
-      inbox_.ReturnInDoubt(batch.lineage, std::move(*notice));
+  const auto may_be_in_reading = std::bind_front(&Finding::MayBeInReading, &finding);
+  for (Inbox::Entry& entry : std::exchange(batch.entries, {})) {
+    if (IsMessage(entry) || may_be_in_reading(entry)) {
+      batch.entries.push_back(std::move(entry));
+    } else {
+      inbox_.ReturnInDoubt(batch.lineage, std::move(entry));
+    }
   }
-  std::erase_if(batch.entries, std::not_fn(IsMessage));
-  if (std::ranges::any_of(batch.entries, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))
-    spools_.push_back({batch.lineage, BlocksOf(std::move(batch.entries), batch.associations)});
-  return true;
+  if (std::ranges::any_of(batch.entries, may_be_in_reading)) return batches_.push_back(std::move(batch));
+  if (std::ranges::none_of(batch.entries, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))
+    return;
+  std::ranges::stable_sort(batch.entries, {}, [](const Inbox::Entry& entry) { return entry.event.association(); });
+  spools_.push_back(std::move(batch));
 }
 
 }  // namespace hitless::client

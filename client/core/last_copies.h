@@ -6,18 +6,28 @@ namespace hitless::client {
 
 // Decides what becomes of the messages and the failure notices that the library still has when a lineage ends.
 //
-// The application gets them for as long as it is heard and at work, since the reader of their spool waits for it. Once
-// it has been silent or has hung, another instance may have had them, and only the sealed copy can tell. So they wait
-// for the seal. What that copy accounts for is left to its spool. The rest may be the last copies, and come flagged.
+// One instance at a time gives its application what a lineage has left, and it gives nothing that another has released.
+// The reader of the pair's spool waits for an instance that is heard and at work. Once this one has been silent or has
+// hung, the reader may have gone on without it. So it gives nothing until a primary has said, after that and finally,
+// what the sealed copy has, what has been released, and whether somebody is reading (frame::Kept). What that copy
+// accounts for is left to its spool. The rest may be the last copies, and come flagged, but not during another's
+// reading.
 //
-// They wait in their place, and hold the Lost back, only while the seal may come at any moment. After that the notices
-// come by themselves, and the messages as a spool of the library's own.
+// They wait in their place, and hold the Lost back, only while that answer may come at any moment. After that the
+// notices come by themselves, and the messages as a spool of the library's own.
 class LastCopies {
  public:
-  struct Spool {
+  // What waits of one lineage outside the inbox.
+  struct Batch {
     Lineage lineage;
-    std::deque<mailbox::SpoolBlock> blocks;
+    mailbox::InstanceId instance;
+    std::vector<Inbox::Entry> entries;
+    bool is_shared = false;
+    Introductions::All associations;
+
+    std::deque<mailbox::SpoolBlock> Blocks() const;  // of a spool
   };
+  using Spool = Batch;  // It has only messages.
 
   LastCopies(Inbox& inbox, const Silences& silences, std::deque<LostOwnership>& losses)
       : inbox_(inbox), silences_(silences), losses_(losses) {}
@@ -27,12 +37,15 @@ class LastCopies {
   // Relayed sends and those of earlier ownerships always wait for the seal, since their notices go to other owners.
   // `instance` is the name of this library's last ownership in that lineage.
   void AddShared(const Lineage& lineage, mailbox::InstanceId instance, std::vector<Inbox::Entry> notices);
-  void OnApplicationHung() { Doubt(); }
+  // While it has, a reader may go on at any moment, so the library keeps asking.
+  void SetApplicationHung(bool has_hung);
   void Flush(Instant now, Link* primary);
   void OnAnswer(const frame::Kept& answer);
 
-  bool are_held() const { return !sure_since_ || !silences_.AreNoneSince(*sure_since_); }
-  bool are_spools_held() const { return !silences_.AreNoneSince(spools_sure_since_); }
+  void HoldWhatIsInDoubt();  // in the inbox
+  bool IsSpoolHeld(const Lineage& lineage) const {
+    return !IsSure(aside_sure_since_) || std::ranges::count(being_read_, lineage) > 0;
+  }
   bool empty() const { return batches_.empty() && spools_.empty(); }  // apart from those in the inbox
   std::deque<Spool>& spools() { return spools_; }
 
@@ -44,29 +57,27 @@ class LastCopies {
 
     friend bool operator==(const Question&, const Question&) = default;
   };
-  // What waits for one lineage's seal outside the inbox.
-  struct Batch {
-    Lineage lineage;
-    mailbox::InstanceId instance;
-    std::vector<Inbox::Entry> entries;
-    bool is_shared = false;
-    Introductions::All associations;
-  };
   class Finding;
 
+  bool IsSure(std::optional<uint64_t> since) const { return since && silences_.AreNoneSince(*since); }
+  bool DoubtsLosses() const { return inbox_.losses_waiting() > 0 && (has_hung_ || !IsSure(sure_since_)); }
   void Doubt();
-  void FilterSpools(const frame::Kept& answer);
+  void TakeBackNotices();
+  void Filter(const Spool& spool, const frame::Kept& answer);
   auto WaitingLosses() const { return losses_.cend() - static_cast<ptrdiff_t>(inbox_.losses_waiting()); }
+  std::vector<Lineage> InDoubt() const;
   Finding Find(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance);
-  // Each returns false if it must wait for a later answer.
+  // Returns false if it must wait for a later answer.
   bool DecideInPlace(const LostOwnership& loss, const frame::Kept& answer);
-  bool Decide(Batch& batch, const frame::Kept& answer);
+  void Decide(Batch batch, const frame::Kept& answer);
 
   Inbox& inbox_;
   const Silences& silences_;
   std::deque<LostOwnership>& losses_;
-  std::optional<uint64_t> sure_since_;  // a count of silences
-  uint64_t spools_sure_since_ = 0;      // likewise
+  std::optional<uint64_t> sure_since_;        // of what waits in its place: a count of silences
+  std::optional<uint64_t> aside_sure_since_;  // of the rest
+  std::vector<Lineage> being_read_;           // as the last answer said
+  bool has_hung_ = false;
   std::optional<Question> question_;
   uint32_t questions_ = 0;
   Instant ask_at_ = kLongAgo;

@@ -9,6 +9,7 @@ void Link::OnConnected(Instant now) {
   state_ = State::kOpen;
   last_heard_ = now;
   announced_ = {};
+  claimed_ = {};
   frames_ = RecordStream(frame::kMaxSize);
   AppendRecord(output_, frame::Hello{.application = options_.application, .revision = frame::kRevision});
 }
@@ -46,6 +47,11 @@ void Link::ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers)
     if (voucher.ShowsEndOf(role_.lineage)) AppendRecord(output_, frame::LineageEnded{role_.term, voucher});
   }
   if (output_.size() == before) AppendRecord(output_, frame::LineageEnded{role_.term});
+}
+
+void Link::Claim(const frame::ClaimSpool& claim) {
+  if (role_.revision >= frame::AskKept::kRevision && has_answered() && std::exchange(claimed_, claim) != claim)
+    AppendRecord(output_, claim);
 }
 
 Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived) {

@@ -47,6 +47,9 @@ class Link {
   // Tells the node, once in a term, that the lineage which it serves has ended, and offers each voucher that shows it.
   void ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers);
 
+  // Tells the node of a change, ahead of whatever is written next.
+  void Claim(const frame::ClaimSpool& claim);
+
   void Hurry() { hurries_ = true; }  // what it has written, and what it writes next
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.
@@ -67,6 +70,7 @@ class Link {
   Instant echoed_ = kLongAgo;
   Instant last_flush_ = kLongAgo;
   Presence announced_;
+  frame::ClaimSpool claimed_;
   bool hurries_ = false;
   uint64_t generation_ = 0;
   uint64_t end_reported_in_ = 0;  // a generation

@@ -49,8 +49,8 @@ void Reporter::WatchApplication(Instant now, bool is_awaited) {
   const std::pair progress(inbox_.taken(), inbox_.settled());
   if (std::exchange(progress_, progress) != progress || !is_awaited) idle_since_ = kNever;
   idle_since_ = std::min(idle_since_, now);
-  const bool had_hung = std::exchange(has_hung_, now - idle_since_ >= kPatienceForApplication);
-  if (has_hung_ && !had_hung) last_copies_.OnApplicationHung();
+  has_hung_ = now - idle_since_ >= kPatienceForApplication;
+  last_copies_.SetApplicationHung(has_hung_);
 }
 
 void Reporter::Flush(Instant now, std::span<Link> links) {

@@ -15,6 +15,7 @@ class Reporter {
 
   void NoteSuccession(const Session& session);
   void OnDeposed(const Session& owner);
+  void OnLastCopiesRead() { idle_since_ = kNever; }
   void Flush(Instant now, std::span<Link> links);
   CommitReport ReportOn(const Lineage& lineage) const;
 
@@ -55,6 +56,8 @@ class ReportGathering {
   void Flush(Instant now, Link& link);
   void OnAnswer(const frame::CommitsReported& answer);
   bool is_done() const { return state_ == State::kDone; }
+  // Whether it will look at every instance again before it is done, unless it gives one up.
+  bool is_waiting(Instant now) const { return is_one_awaited_ || (state_ == State::kDue && now < ask_at_); }
   std::vector<CommitReport> Take() { return std::move(reports_); }
 
  private:

@@ -31,7 +31,7 @@ class SpoolReader {
   void Flush(Instant now, std::span<Link> links, Session& session, bool reads);
   bool wants_flush() const { return has_new_release_ || wants_blocks(); }
   // While the ownership is in doubt, Read gives nothing.
-  void Hold(bool held) { is_held_ = pass_.is_own ? last_copies_.are_spools_held() : held; }
+  void Hold(bool held) { is_held_ = pass_.is_own ? last_copies_.IsSpoolHeld(lineage()) : held; }
   // Its log may or may not have the open releases. Only to record them again gives a true answer.
   void OnLineageEnded(RequestNumber accepted);
   void OnOwnershipEnded();
@@ -111,6 +111,7 @@ class SpoolReader {
   void OnOutcome(bool holds);
   void FlushRelease(Link* link, const Session& session);
   void FlushPass(Instant now, Link* link, Session& owner);
+  frame::ClaimSpool Claim(Instant now) const;
   void FlushOwn(Instant now, const Session& session);
   void Announce(const Session& owner);
   void Close();

@@ -9,4 +9,9 @@ namespace hitless::mailbox {
 std::optional<frame::Refusal> PassOnReport(const Connections& connections, const Connection& asker,
                                            const frame::AskCommits& question, Outbox& outbox);
 
+// Adds the claims that the other instances of its application have to the spools in question. `position` is null unless
+// this node serves.
+frame::AskKept WithClaims(const Connections& connections, const Position* position, const Connection& asker,
+                          frame::AskKept question);
+
 }  // namespace hitless::mailbox

@@ -26,6 +26,7 @@ struct Connection {
   int spool_requests = 0;  // not answered yet
   bool disputes = false;   // in this term, it says that it has seen more of the lineage than we hold, or its end
   frame::ReportCommits commits;
+  frame::ClaimSpool claim;
   std::optional<frame::Inquiry> inquiry;  // not answered yet
 
   // At most one of these.

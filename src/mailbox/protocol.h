@@ -247,12 +247,24 @@ struct AskCommits {
   static void Fields(auto& self, auto&& visit) { visit(self.reading, self.lineage, self.after); }
 };
 
+// From revision 3. The reader of the pair's spool tells every node so, and its last word holds. One instance at a time
+// gives its application what a lineage has left: see client/core/last_copies.h.
+struct ClaimSpool {
+  static constexpr uint8_t kType = 30;
+  std::optional<Lineage> lineage;  // nothing, if it claims none
+  bool is_announced = false;       // Otherwise it is looking for instances that it must wait for.
+
+  friend bool operator==(const ClaimSpool&, const ClaimSpool&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.is_announced); }
+};
+
 // From revision 3. Asks what the pair has kept of the application's ended lineages. Any instance may ask.
 struct AskKept {
   static constexpr uint8_t kType = 19;
   static constexpr uint8_t kRevision = 3;
-  uint32_t number = 0;            // the library's own count
-  std::vector<Lineage> in_doubt;  // of which it has something left; only the first Seals::kLatest count
+  uint32_t number = 0;             // the library's own count
+  std::vector<Lineage> in_doubt;   // of which it has something left; only the first Seals::kLatest count
+  std::vector<ClaimSpool> claims;  // Not sent: the server fills in those of the other instances.
   static void Fields(auto& self, auto&& visit) { visit(self.number, Appended(self.in_doubt)); }
 };
 
@@ -317,7 +329,7 @@ struct SetAside {
 
 using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
                                  ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield,
-                                 RelayCommit, ReportCommits, AskCommits, AskKept, Hurry>;
+                                 RelayCommit, ReportCommits, AskCommits, AskKept, Hurry, ClaimSpool>;
 
 // From the gateway.
 
@@ -505,10 +517,13 @@ struct Kept {
   static constexpr uint8_t kType = 64;
   uint32_t number = 0;
   std::vector<KeptLineage> lineages;
-  bool is_final = false;                // This is the primary, and every ended lineage that it knows of is sealed.
-  std::vector<ReleasedNames> released;  // the messages of those in doubt, up to kMostRanges in all
+  // This is the primary, and every ended lineage that it knows of is sealed, so it has the releases of them all. And no
+  // other instance is about to announce the spool of one that is in doubt.
+  bool is_final = false;
+  std::vector<ReleasedNames> released;  // of those in doubt, up to kMostRanges names in all
+  std::vector<Lineage> being_read;      // of those in doubt, by another instance
   static void Fields(auto& self, auto&& visit) {
-    visit(self.number, self.lineages, self.is_final, Appended(self.released));
+    visit(self.number, self.lineages, self.is_final, Appended(self.released), Appended(self.being_read));
   }
 };
 

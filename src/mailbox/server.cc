@@ -236,7 +236,15 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
             return Outcome();
           },
           [&](const frame::AskCommits& question) { return PassOnReport(connections_, connection, question, outbox_); },
-          [&](const frame::AskKept& question) { return AskSpools(connection, question); },
+          [&](const frame::ClaimSpool& claim) {
+            connection.claim = claim;
+            return Outcome();
+          },
+          [&](const frame::AskKept& question) {
+            const auto* const position =
+                serving_ ? &serving_->service.store.PositionOf(connection.application) : nullptr;
+            return AskSpools(connection, WithClaims(connections_, position, connection, question));
+          },
           [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
           [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
           [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },

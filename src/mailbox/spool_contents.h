@@ -113,10 +113,11 @@ struct KeptLineage {
   // No later copy will count. So each send that this one has carried out is confirmed, is committed as failed, or is in
   // the spool, and no other send is any of these.
   bool is_sealed = false;
-  bool was_read = false;  // Some of its spool has been released.
+  bool was_read = false;     // Some of its spool has been released.
+  bool is_released = false;  // All of it has.
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.lineage, self.through, self.owners, self.is_sealed, self.was_read);
+    visit(self.lineage, self.through, self.owners, self.is_sealed, self.was_read, self.is_released);
   }
 };
 

@@ -104,7 +104,7 @@ struct ReleasePartStored {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.release, self.names); }
 };
 
-// The lineage's seal has become conclusive, and says all that its names did.
+// The lineage's seal is conclusive, and no library is expected to ask for its names.
 struct ReleasesForgotten {
   static constexpr uint8_t kType = 113;
   std::string application;

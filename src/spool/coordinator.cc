@@ -14,6 +14,46 @@ bool IsReader(const mailbox::Position& position, mailbox::InstanceId instance) {
          instance == (position.seats.empty() ? position.owner : position.seats.front().instance);
 }
 
+std::span<const mailbox::Seal> LatestOf(const mailbox::Seals& seals) {
+  return std::span(seals.all()).last(std::min(seals.all().size(), mailbox::Seals::kLatest));
+}
+
+// A library may have slept through the reading of these, with a copy of what was read. They have no more names than one
+// answer carries.
+std::vector<Lineage> RememberedForLibraries(const mailbox::Releases& releases) {
+  std::vector<Lineage> lineages;
+  size_t room = mailbox::ReleasedNames::kMostRanges;
+  const std::span<const mailbox::Seal> latest = LatestOf(releases.seals());
+  for (auto seal = latest.rbegin(); seal != latest.rend(); ++seal) {
+    size_t names = 0;
+    for (const auto& [serial, piece] : releases.pieces())
+      names += piece.names->lineage == seal->lineage ? piece.names->size() : 0;
+    if (names > room) continue;
+    room -= names;
+    lineages.push_back(seal->lineage);
+  }
+  return lineages;
+}
+
+// Messages go first, if not all fit.
+std::vector<mailbox::ReleasedNames> ReleasedOf(const mailbox::Releases& releases, const std::string& application,
+                                               std::span<const Lineage> lineages) {
+  std::vector<mailbox::ReleasedNames> released;
+  size_t size = 0;
+  const auto add = [&](auto member) {
+    for (const Lineage& lineage : lineages) {
+      for (const mailbox::Releases::Names& names : releases.Of(application, lineage)) {
+        const auto& some = (*names).*member;
+        if (!some.empty() && (size += some.size()) <= mailbox::ReleasedNames::kMostRanges)
+          released.emplace_back(mailbox::ReleasedNames{lineage}).*member = some;
+      }
+    }
+  };
+  add(&mailbox::ReleasedNames::messages);
+  add(&mailbox::ReleasedNames::items);
+  return released;
+}
+
 }  // namespace
 
 void Coordinator::Ask(ConnectionId connection, const std::string& application, frame::SpoolRequest request) {
@@ -67,6 +107,7 @@ void Coordinator::BeginTerm() {
   settlement_.reset();
   releases_told_ = {};
   releases_saved_at_.reset();
+  last_carried_ = 0;
   may_forget_ = true;
   decisions_ = {};
   for (Asked& asked : asked_) asked = {asked.connection, std::move(asked.application), std::move(asked.request)};
@@ -98,10 +139,12 @@ void Coordinator::Settle(const Situation& situation) {
 void Coordinator::Forget(const Situation& situation) {
   if (!may_forget_ || situation.log->format() < FormatLevel::k3_0) return;
   const mailbox::Releases& releases = situation.store->releases();
+  const std::vector<Lineage> remembered = RememberedForLibraries(releases);
   for (const auto& [serial, piece] : releases.pieces()) {
     const Lineage& lineage = piece.names->lineage;
     const mailbox::Seal* const seal = releases.seals().Find(lineage);
-    if (piece.awaits || seal == nullptr || !seal->is_conclusive()) continue;
+    if (piece.awaits || seal == nullptr || !seal->is_conclusive() || std::ranges::count(remembered, lineage) > 0)
+      continue;
     if (!lineages_.contains({piece.application, lineage.number()}))
       return situation.log->Record(mailbox::ReleasesForgotten{piece.application, lineage});
   }
@@ -122,21 +165,29 @@ void Coordinator::Record(const Situation& situation, mailbox::SpoolReleased fact
   situation.log->Record(fact);
 }
 
+bool Coordinator::HasAwaitedReleases(Asked& asked, const mailbox::Releases& releases) {
+  if (!asked.awaits) asked.awaits = releases.last();
+  return releases.settled() >= *asked.awaits;
+}
+
 // No earlier owner can release anything from now on, so the reading will leave out all that they have.
 bool Coordinator::Advance(Asked& asked, const frame::OpenSpool& open, const Situation& situation) {
   if (!Offer(asked.application) || !IsReader(situation.store->PositionOf(asked.application), open.instance)) {
     Refuse(asked);
     return true;
   }
-  const mailbox::Releases& releases = situation.store->releases();
-  if (!asked.awaits) asked.awaits = releases.last();
-  if (releases.settled() < *asked.awaits) return false;
+  if (!HasAwaitedReleases(asked, situation.store->releases())) return false;
   Pass(Request{asked.connection, asked.application, open});
   releases_told_at_ = kLongAgo;
   return true;
 }
 
-bool Coordinator::Advance(Asked& asked, const frame::ReadSpool& read, const Situation&) {
+// An instance with last copies can release those at any time, and the shelf must know of that too.
+bool Coordinator::Advance(Asked& asked, const frame::ReadSpool& read, const Situation& situation) {
+  if (std::get<1>(releases_told_) < last_carried_) {
+    if (situation.store->releases().settled() < last_carried_ && situation.log != nullptr) return false;
+    releases_told_at_ = kLongAgo;
+  }
   Pass(Request{asked.connection, asked.application, read});
   return true;
 }
@@ -166,6 +217,7 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
       may_forget_ = true;
     } else if (records) {
       Record(situation, {0, asked.application, release.instance, release.number, release.names});
+      if (release.is_carried) last_carried_ = releases.last();
     }
     if (is_due && !records && !has_failed) last_failed_[asked.application] = {release.instance, release.number};
     asked.holds = records || is_recorded == true;
@@ -181,25 +233,25 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
 }
 
 bool Coordinator::Advance(Asked& asked, const frame::AskKept& question, const Situation& situation) {
+  const mailbox::Releases* const releases = situation.store != nullptr ? &situation.store->releases() : nullptr;
+  if (situation.log != nullptr && !question.in_doubt.empty() && !HasAwaitedReleases(asked, *releases)) return false;
   const bool are_all_sealed = decisions_.are_all_sealed || !situation.is_concerned;
   frame::Kept kept{.number = question.number, .is_final = term_ && situation.has_listed_all && are_all_sealed};
-  for (const mailbox::Seal& seal : std::span(seals_.all()).last(std::min(seals_.all().size(), seals_.kLatest))) {
+  for (const frame::ClaimSpool& claim : question.claims) {
+    kept.is_final = kept.is_final && claim.is_announced;
+    if (claim.is_announced) kept.being_read.push_back(*claim.lineage);
+  }
+  const auto has_more_than_marks = [](const auto& names) { return names->size() > names->spools.size(); };
+  for (const mailbox::Seal& seal : LatestOf(seals_)) {
     const mailbox::Seal::Share* const share = seal.Find(asked.application);
     if (share == nullptr) continue;
     const bool has_releases =
-        situation.store != nullptr && !situation.store->releases().Of(asked.application, seal.lineage).empty();
+        releases != nullptr && std::ranges::any_of(releases->Of(asked.application, seal.lineage), has_more_than_marks);
     kept.lineages.push_back({seal.lineage, share->offered, share->owners, /*is_sealed=*/true,
-                             /*was_read=*/!share->is_empty && (seal.is_released || has_releases)});
+                             /*was_read=*/!share->is_empty && (seal.is_released || has_releases), seal.is_released});
   }
-  size_t ranges = 0;
-  for (const Lineage& lineage :
-       std::span(question.in_doubt).first(std::min(question.in_doubt.size(), seals_.kLatest))) {
-    if (situation.store == nullptr) break;
-    for (const auto& names : situation.store->releases().Of(asked.application, lineage)) {
-      if (!names->messages.empty() && (ranges += names->messages.size()) <= names->kMostRanges)
-        kept.released.push_back({lineage, names->messages});
-    }
-  }
+  const auto in_doubt = std::span(question.in_doubt).first(std::min(question.in_doubt.size(), seals_.kLatest));
+  if (releases != nullptr) kept.released = ReleasedOf(*releases, asked.application, in_doubt);
   for (const auto& [application, lineage] : unsealed_) {
     if (application == asked.application) kept.lineages.push_back(lineage);
   }

@@ -75,6 +75,8 @@ class Coordinator {
   bool Advance(Asked& asked, const mailbox::frame::ReadSpool& read, const Situation& situation);
   bool Advance(Asked& asked, const mailbox::frame::ReleaseSpool& release, const Situation& situation);
   bool Advance(Asked& asked, const mailbox::frame::AskKept& question, const Situation& situation);
+  // Whether every release that was recorded before the request came is settled.
+  static bool HasAwaitedReleases(Asked& asked, const mailbox::Releases& releases);
   void Record(const Situation& situation, mailbox::SpoolReleased fact);
   void Refuse(const Asked& asked);
   void TellView();
@@ -89,6 +91,7 @@ class Coordinator {
   std::optional<Settlement> settlement_;
   std::map<std::string, std::pair<mailbox::InstanceId, uint64_t>> last_failed_;  // an owner's release, by application
   bool is_shelf_waiting_ = false;  // for some release that it has not been told of
+  uint64_t last_carried_ = 0;      // the sequence of the last release that was recorded whoever was the owner
   bool may_forget_ = false;        // Something has changed since nothing was found to forget.
 
   View view_;  // as of the last Step

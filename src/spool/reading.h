@@ -26,6 +26,10 @@ class Reading {
   const mailbox::frame::SpoolOpened& opened() const { return opened_; }
   // Nothing, if the spools have changed or cannot be read just now. Another reading must then begin.
   std::optional<mailbox::frame::SpoolBlocks> Next();
+  // Another instance may release its last copies while the reader waits for it.
+  void OnReleases(const mailbox::Releases& releases, const std::string& application) {
+    released_.Update(releases, {.application = application, .lineage = lineage_});
+  }
 
  private:
   enum class Kind : uint8_t { kTable, kCheckpoint, kMessage, kSend };

@@ -115,6 +115,8 @@ void Shelf::Serve(const Request& request, const frame::ReadSpool& read, Bytes& a
       reader->second.number != read.reading) {
     return AppendRecord(answer, frame::SpoolGone{read.reading});
   }
+  if (!std::exchange(reader->second.has_begun, true))
+    reader->second.reading.OnReleases(disposal_.releases(), request.application);
   std::optional<frame::SpoolBlocks> blocks = reader->second.reading.Next();
   if (!blocks || blocks->is_last) readers_.erase(reader);
   needs_review_ = needs_review_ || !blocks;

@@ -29,6 +29,7 @@ class Shelf {
     ConnectionId connection;
     uint32_t number = 0;
     Reading reading;
+    bool has_begun = false;
   };
   // With the primary.
   enum class Conversation : uint8_t { kResting, kDue, kAwaitingReply };

@@ -260,14 +260,21 @@ class OwnSpool : public SilentOwner {
   }
 };
 
-// Fails with: a released message comes again
-TEST_F(OwnSpool, KnownBugLeavesOutWhatATwinReleasedThoughThatLineageHasEndedToo) {
+// The owner wakes before the third lineage has read what the second had released.
+TEST_F(OwnSpool, LeavesOutWhatATwinReleasedThoughThatLineageHasEndedToo) {
   ASSERT_NO_FATAL_FAILURE(PauseWhileATwinReleases());
   Run(1s);
+  const Bytes second = b().replica->log;
   BeginThird();
+  b().more_to_come = true;
   Run(2s);
   Wake();
   application = &owner;
+  Run(1s);
+  owner.Drain();
+  EXPECT_THAT(Read(), IsEmpty());
+  b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
+  b().more_to_come = false;
   for (int turn = 0; turn < 3; ++turn) {
     Run(1s);
     owner.Drain();

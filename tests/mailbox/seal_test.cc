@@ -105,6 +105,10 @@ TEST_F(Sealing, StaleCopyThatReturnsAfterTheReleaseIsRemovedUnread) {
   Read();
   Release();
   Run(2s);
+  EXPECT_THAT(b().replica->mailboxes.releases().Of("app"), ::testing::Not(IsEmpty())) << "a library may yet ask";
+  for (uint32_t later = 1; later <= Seals::kLatest; ++later)
+    b().replica->Record(ReleasesSettled{.seals = {{.lineage = {.cluster_id = 1 + later}, .is_released = true}}});
+  Run(2s);
   EXPECT_THAT(b().replica->mailboxes.releases().Of("app"), IsEmpty()) << "the seal stands for the names";
   ReturnWith(stale, 10);
   Succeed();

@@ -77,7 +77,7 @@ TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::frame::FromLibrary>,
             (LeastSizes{{1, 10},  {2, 17}, {3, 99},  {4, 4},   {5, 8},   {6, 35},  {7, 22},  {8, 17},
                         {9, 8},   {10, 0}, {11, 26}, {12, 17}, {16, 51}, {17, 13}, {18, 20}, {19, 4},
-                        {20, 28}, {21, 4}, {22, 40}, {23, 0},  {27, 29}, {28, 8},  {29, 8}}));
+                        {20, 28}, {21, 4}, {22, 40}, {23, 0},  {27, 29}, {28, 8},  {29, 8},  {30, 2}}));
 }
 
 TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {

@@ -53,7 +53,8 @@ def check_privileges(standby):
     restart = "systemctl daemon-reload; systemctl restart hitless"
     for capability in standby.run("systemctl show --property CapabilityBoundingSet --value hitless").upper().split():
         without = f"[Service]\nCapabilityBoundingSet=~{capability}\nAmbientCapabilities=~{capability}"
-        standby.run(f"mkdir -p {folder}; echo '{without}' >{folder}/without.conf; {restart}")
+        standby.run(f"mkdir -p {folder}; echo '{without}' >{folder}/without.conf")
+        print(standby.run(f"{restart} || journalctl --unit hitless --output cat --lines 5"))  # It may refuse to start.
         lack = lacks(standby)
         assert lack, f"the gateway does not need {capability}"
         print(f"Without {capability} the gateway lacks {lack}.")

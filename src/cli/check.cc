@@ -101,9 +101,11 @@ Outcome Check(const host::Config& config) {
   WarnOfRefusedMonitors(config);
   WarnOfFilesForRootOnly(config);
   WarnOfNeededRestart(config);
+  size_t listeners = config.node.sctp.listeners.size();
+  for (const proxy::PoolSettings& pool : config.pools) listeners += pool.ports.size();
   fmt::print("Good: node {} of {} {}. Applications: {}. Listeners: {}. Dials: {}.\n", config.self().name,
              config.node.pair.single ? "the single gateway" : "the pair", config.pair, config.applications.size(),
-             config.node.sctp.listeners.size(), config.node.sctp.dials.size());
+             listeners, config.node.sctp.dials.size());
   for (const proxy::PoolSettings& pool : config.pools)
     fmt::print("The pool {} listens on port {}. Backends: {}.\n", pool.name, fmt::join(pool.ports, " and "),
                pool.backends.size());

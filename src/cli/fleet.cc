@@ -32,8 +32,10 @@ absl::StatusOr<std::vector<std::string>> ReadInventory(const std::filesystem::pa
   if (path.empty()) return names;
   std::ifstream file(path);
   for (std::string name; file >> name;) {
-    if (!IsSafeName(name))
-      return absl::InvalidArgumentError(path.string() + " must have nothing but the names of pairs, one to a line");
+    if (!IsSafeName(name)) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} has \"{}\"; write nothing but the names of pairs, one to a line", path.string(), name));
+    }
     names.push_back(name);
   }
   if (!file.eof()) return absl::InvalidArgumentError("cannot read " + path.string());

@@ -175,14 +175,15 @@ void PrintNextSteps(const InitOptions& options, const std::string& folder) {
   fmt::print("Wrote {}/. It holds secrets: copy it safely, then delete it.\n\n", folder);
   if (options.etcd.empty()) {
     fmt::print(
-        "1. On a third machine, put arbiter/{}.key in a folder KEYS, and run:\n"
-        "     hitless arbiter --listen {} --data /var/lib/hitless-arbiter --key-dir KEYS\n",
+        "1. On a third machine, put arbiter/{}.key in /etc/hitless/arbiter, readable by the group hitless.\n"
+        "   Start or restart the unit hitless-arbiter, which listens on port 7413, or run:\n"
+        "     hitless arbiter --listen {} --data /var/lib/hitless-arbiter --key-dir /etc/hitless/arbiter\n",
         options.pair, options.embedded);
   } else {
     fmt::print("1. As etcd's root, with etcd's authentication on, run: sh {}/arbiter/add-user.sh\n", folder);
   }
   fmt::print(
-      "2. Copy a/* to /etc/hitless on {}, and b/* on {}, readable by the gateway's user.\n"
+      "2. Copy a/* to /etc/hitless on {}, and b/* on {}. Let the user hitless, and nobody else, read them.\n"
       "3. On both, start the unit hitless, or `hitless run`. Then try `hitless doctor` and `hitless status`.\n",
       options.management[0], options.management[1]);
   if (options.backends.empty()) {

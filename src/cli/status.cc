@@ -94,7 +94,7 @@ void PrintLoad(const Json& status) {
                                        SizeText(status.at("inbound_bytes")), SizeText(status.at("outbound_bytes"))));
 }
 
-void PrintFailoverMethods(const Json& methods) {
+void PrintFailoverMethods(const Json& methods, bool has_standby) {
   for (const auto& [name, count] : methods.at("by_method").items()) {
     if (count != 0) PrintRow("failover", fmt::format("{} by {}", Text(count), name));
   }
@@ -106,6 +106,7 @@ void PrintFailoverMethods(const Json& methods) {
   for (const Json& each : methods.at("remedies")) {
     PrintRow("EXPOSED", fmt::format("{}: {}", Text(each.at("count")), Text(each.at("remedy"))));
   }
+  if (!has_standby) return;  // Nobody would take over.
   for (const auto& [node, loss] : methods.at("if_lost").items()) {
     const Duration stall = loss.at("worst_stall_ms").get<int64_t>() * 1ms;
     if (stall > 0s) PrintRow("if lost", fmt::format("{}: peers stall for up to about {}", node, TimeText(stall)));
@@ -185,8 +186,9 @@ void Print(const Pair& pair, const Json& self, bool away) {
   PrintUntested(self);
   for (const Node& node : pair.nodes) PrintMemoryAlone(node);
   for (const Node& node : pair.nodes) PrintSpools(node);
-  self.at("failover_method").is_null() ? PrintRow("failover", "unknown: the primary does not answer")
-                                       : PrintFailoverMethods(self.at("failover_method"));
+  self.at("failover_method").is_null()
+      ? PrintRow("failover", "unknown: the primary does not answer")
+      : PrintFailoverMethods(self.at("failover_method"), !self.at("standby").is_null());
 }
 
 // The census is newer than the verdict's own count of the exposed associations.

@@ -26,6 +26,8 @@ def test_status_lists_a_pair_of_the_inventory_that_etcd_does_not_know(fleet: Spa
     assert (lost["pair"], lost["health"], known["pair"]) == ("lost", "unreadable", "pair0")
     assert "no record" in lost["why"] and known["primary"]
     fleet.office.ask("fleet", "status", *LOGIN, "--inventory", "missing", expect=2)
+    (fleet.folder / "inventory").write_text("pair0\nnorth,south\n")
+    assert "north,south" in fleet.office.ask("fleet", "status", *LOGIN, "--inventory", "inventory", expect=2)["error"]
 
 
 def test_reload_fails_if_the_spare_refuses_its_files(fleet: SparedFleet) -> None:

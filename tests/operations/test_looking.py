@@ -45,6 +45,17 @@ def test_a_pair_with_exposed_associations_is_not_called_protected_in_json(make_s
     assert not status["protected"], "it is called protected"
 
 
+def test_status_promises_no_short_stall_once_there_is_no_standby(make_site):
+    site = make_site()
+    site.start()
+    site.start_peer([2905], "--asconf", "off")
+    site.await_associations(1)
+    eventually(lambda: "if lost" in site.a.text("status"))
+    site.b.kill()
+    eventually(lambda: (now := site.a.status())["standby"] is None and now["role"] == "primary")
+    assert "if lost" not in site.a.text("status")
+
+
 def test_either_machine_tells_which_associations_are_exposed_and_the_remedy(make_site):
     site = make_site(settings=TUNED_LISTENER)
     site.start()

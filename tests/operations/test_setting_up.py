@@ -48,6 +48,14 @@ def test_init_gives_the_arbiter_no_key_that_admits_a_follower(make_site):
     assert site.office.run("hitless", "arbiter-key", "--key-file", "site/a/pair.key").stdout == arbiters.read_text()
 
 
+def test_check_counts_the_listener_of_a_pool_and_sends_a_newcomer_to_init(make_site):
+    office = make_site().office
+    assert "hitless init" in office.run("hitless", "check", "pooled/a/hitless.toml").stderr
+    rest = "--link 10.0.1.1,10.0.1.2 --management 10.0.2.1,10.0.2.2 --arbiter 10.0.2.9:7413".split()
+    office.ask("init", "pooled", "--service", "10.0.0.1/24,10.0.0.2/24", *rest, "--backends", "10.0.0.11:2905")
+    assert "Listeners: 1." in office.run("hitless", "check", "pooled/a/hitless.toml").stdout
+
+
 def test_check_refuses_a_user_with_whom_the_gateway_would_not_start(make_site):
     site = make_site()
     site.a.append('[[application]]\nname = "local"\nuser = "mistyped"')

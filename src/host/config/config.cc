@@ -426,8 +426,8 @@ Config Seated(Config config, const Seat& seat) {
 absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
   std::ifstream in(file);
   if (!in) {
-    const char* const advice =
-        errno == EACCES ? "let this user read it and enter each folder above it" : "name another with --config";
+    const char* const advice = errno == EACCES ? "let this user read it and enter each folder above it"
+                                               : "write it with `hitless init`, or name another with --config";
     return absl::NotFoundError(fmt::format("{}: {}; {}", file.string(), std::strerror(errno), advice));
   }
   Problems problems(file);

@@ -139,6 +139,7 @@ These are in alphabetical order.
 - [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
 - [highest-rate](highest-rate.md): Towards 600,000 messages a second, where the packets are the limit: fewer of them, and a third sender.
 - [hold-down](hold-down.md): Adopting the address of a standby that misses some peers, and other rare stalls of peers with slow timers.
+- [sending-as-the-mate](sending-as-the-mate.md): When a busy primary may send from its mate's address.
 - [hot-standby](hot-standby.md): Where the milliseconds of a takeover went, what a standby now has ready, and what it still does not do early.
 - [judge](judge.md): Judging 100 million messages in seconds.
 - [keyed-table](keyed-table.md): An application's replicated table.

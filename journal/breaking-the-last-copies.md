@@ -62,7 +62,7 @@ Each sweep also failed in `slow-cores` and `chokes`, by stalls and timeouts like
 
 **The stall.** `single` 3400008919 and `churn` 3400001783, both with `--shards`, cut the primary off from some peers. Those wait 3.6 to 3.8 s. They wait about 0.1 s on 2c3c1983, and 0.16 s without forks.
 We suspect d13dba24, and did not bisect. A heavy load's packets leave from the primary until `Egress::MissesPeers`, but the verdict only says that it has not lately shown that it reaches them.
-To ask `ReachesAllPeers` there may mend it. It may also send a peak's packets over the link after each rejoin, so it needs a measurement. We did not try it.
+To ask `ReachesAllPeers` there may mend it. It may also send a peak's packets over the link after each rejoin, so it needs a measurement. [The cause was another](sending-as-the-mate.md), and is mended.
 
 **Our own mistake.** We landed the stricter ledger after 1,200 seeds, and took it back eight minutes later. It read the warning only from a committed `Down`, and the library's own needs no commit. The rule now sees every `Down`, those nine seeds pass, and so do all 87 of the simulator's tests.
 

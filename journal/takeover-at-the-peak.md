@@ -84,9 +84,8 @@ The inbound wait as the mate returns, in those last two, is not traced. The run 
   One might withhold the SACK of a hole that has fewer than three chunks behind it, in the first half second. The routine SACK's delay of 55 ms also lengthens the peers' timeouts.
 - **The successor's first 100 ms** carry a third to a half of the steady rate. Its first turns take 10 ms each. It forks only once its first sample shows a burst, though the log had told it the rate. The applications' resends begin 60 to 80 ms after its role.
 - **What the peers send still crosses the link** after a rejoin. Only to [swap the addresses with the roles](one-source-address.md) would end that.
-- **A heavy load uses the mate's address as its source on the primary's port.** A site that filters by the reverse path would show that only at the peak. A primary that loses some peers also has no way through the mate until its checks say so.
-  That is the stall of `sim.known_bug_some_peers_under_load`: with every list sent through the mate, its 3,835 ms become 1,009. To heed an untested check as well gains nothing, since that comes only after 2.2 s.
-  The cure may be to keep repeats, and the SACKs that answer them, out of the lists, so that they leave by the machine that has their address.
+- **A heavy load uses the mate's address as its source on the primary's port.** A site that filters by the reverse path would show that only at the peak.
+  It needs [an answer from each peer](sending-as-the-mate.md).
 - **A WAL that begins anew may feed itself** when both disks are at their limit. One run at 600,000/s wrote twice the usual bytes, and had a p99 of 1,137 ms. `Wal::IsQuickerToBeginAnew` is the suspect, and we have not traced it.
 - **The manifest's sync is still on the commit path,** once in 4 MiB. To write it beside the file's first sync would let a power cut invent a loss, and to write it later leaves a loss untold: see [wal-manifest](wal-manifest.md).
   One way out is to name the next file of the stock in each file's last parity, so that a full file is the evidence for its successor.

@@ -49,21 +49,16 @@ void Egress::Transmit(sctp::Datagram datagram) {
 }
 
 // Only a heavy load makes lists. They would add half to the log's one stream, so they leave from here wherever they
-// may.
+// may. That takes evidence that this machine reaches their peers: an answer from each, and no probe to the contrary.
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
-  const bool needs_mate = !MaySendAsMate() || (MateServes() && MissesPeers());
+  const bool reaches_peers = !packets->is_untried && context_.verdict.ReachesAllPeers(context_.config.pair.side);
+  const bool needs_mate = !MaySendAsMate() || (MateServes() && !reaches_peers);
   if (IsOwn(packets->local) || !needs_mate) return context_.environment.SendPackets(packets);
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
 }
 
 bool Egress::MaySendAsMate() const {
   return context_.config.pair.adoption || context_.steering.Holds(Other(context_.config.pair.side));
-}
-
-bool Egress::MissesPeers() const {
-  using enum pair::Check;
-  const auto fails = [&](pair::Check check) { return context_.verdict.Fails(context_.config.pair.side, check); };
-  return std::ranges::any_of(std::array{kPeers, kSomePeers, kLoss}, fails);
 }
 
 // The log needs all of a link that has lately been the limit, and with adoption the packets can do without it.

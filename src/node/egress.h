@@ -36,7 +36,6 @@ class Egress {
   void Send(Samples samples);
   bool SparesLink() const;
   bool MaySendAsMate() const;
-  bool MissesPeers() const;
 
   Context& context_;
   const Epoch epoch_;

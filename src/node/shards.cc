@@ -36,17 +36,20 @@ void Shards::Sink::Send(const sctp::Datagram& datagram) {
   uint8_t* const copy = Extend(listed_bytes_, datagram.packet.size());
   std::memcpy(copy, datagram.packet.data(), datagram.packet.size());
   listed.packet = {copy, datagram.packet.size()};
-  ListFor(datagram.route).Add(listed);
+  ListFor(datagram).Add(listed);
 }
 
-sctp::PacketList& Shards::Sink::ListFor(const sctp::Route& route) {
+sctp::PacketList& Shards::Sink::ListFor(const sctp::Datagram& datagram) {
   constexpr size_t kUsualPackets = 96;  // A larger block would take the allocator's slow way.
+  const sctp::Route& route = datagram.route;
   for (const auto& list : lists_) {
-    if (list->local == route.local && list->transport == route.transport) return *list;
+    if (list->local == route.local && list->transport == route.transport && list->is_untried == datagram.is_untried)
+      return *list;
   }
   sctp::PacketList& list = *lists_.emplace_back(std::make_shared<sctp::PacketList>());
   list.local = route.local;
   list.transport = route.transport;
+  list.is_untried = datagram.is_untried;
   list.datagrams.reserve(kUsualPackets);
   list.peer_queues.reserve(kUsualPackets);
   return list;

@@ -39,7 +39,7 @@ class Shards final : public sctp::ShardHost {
     void Join();
 
    private:
-    sctp::PacketList& ListFor(const sctp::Route& route);
+    sctp::PacketList& ListFor(const sctp::Datagram& datagram);
 
     replication::OutputGate& gate_;  // only read, until the join
     const pair::Watch& watch_;

@@ -64,6 +64,26 @@ TEST_F(SourceOfData, StaysUnderAHeavyLoadThoughNothingCrossesTheLink) {
   EXPECT_EQ(senders_.at(0), Side::kB);
 }
 
+// No check fails by such an association, since its peer may only be behind a wall.
+TEST_F(SourceOfData, UnderAHeavyLoadIsTheMateIfThePrimaryHasNeverBeenAnswered) {
+  Form(/*adoption=*/true);
+  site_->pair.forks = true;
+  site_->pair.Kill(Side::kB);
+  site_->pair.Start(Side::kB);
+  site_->Run(3s);
+  ASSERT_EQ(site_->pair.Switchover(Side::kA), std::nullopt);
+  site_->Run(2s);
+  site_->is_answered = [](const ProbedPair::Probe& probe) { return probe.from == Side::kA; };
+  site_->AbortFirstPeer();
+  site_->Run(20ms);
+  site_->RestartPeer(Side::kA);
+  site_->Run(100ms);
+  Send();
+  ASSERT_TRUE(site_->verdict().ReachesAllPeers(Side::kB));
+  EXPECT_EQ(sources_.at(0), kAddressOfA);
+  EXPECT_EQ(senders_.at(0), Side::kA);
+}
+
 TEST_F(SourceOfData, StaysThroughATakeover) {
   Form(/*adoption=*/true);
   site_->pair.Kill(Side::kA);

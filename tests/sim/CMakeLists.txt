@@ -104,8 +104,10 @@ add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --c
 add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slow-cores --seeds 60
          --known-bug "packets go on waiting for longer than the peers' timers")
 add_test(NAME sim.known_bug_choked_link COMMAND hitless-sim --class chokes --seeds 50 --known-bug " stalled for ")
-add_test(NAME sim.known_bug_some_peers_under_load COMMAND hitless-sim --class single --shards --seed 3400008919
-         --known-bug " stalled for ")
+add_test(NAME sim.serves_a_new_peer_that_a_busy_primary_misses COMMAND hitless-sim --class single --shards --seed 3400008919)
+add_test(NAME sim.serves_a_returning_peer_that_a_busy_primary_misses COMMAND hitless-sim --class churn --shards --seed 3400001783)
+add_test(NAME sim.known_bug_floating_address_on_a_bad_port COMMAND hitless-sim --floating --class ports --seed 6800018 --seeds 7
+         --known-bug "promise 3: ")
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --settings varied --seed 2208 --seeds 40
          --reach "load: a slow link was shown")
 add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --settings varied --seed 5100036 --seeds 8

@@ -88,7 +88,7 @@ struct Context {
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {},
-            bool perishable = false, uint16_t mtu = 0) {
+            bool perishable = false, bool is_untried = false, uint16_t mtu = 0) {
     ++counters.packets_sent;
     work += work::kPacketSent;
     const AssertionsThrow never(false);
@@ -97,6 +97,7 @@ struct Context {
                             .may_wait = may_wait,
                             .dscp = dscp,
                             .perishable = perishable,
+                            .is_untried = is_untried,
                             .mtu = mtu};
     with != GateMark{} ? sink.SendWith(with, datagram) : sink.Send(datagram);
   }

@@ -1,8 +1,23 @@
 #include "sctp/packets/bundler.h"
 
 #include "sctp/packets/authentication.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
+namespace {
+
+// An association that names no address of this machine's has nothing to try.
+bool IsUntried(const Config& config, const Control& control, const IpAddress& remote) {
+  const std::optional<size_t> destination = control.addresses.IndexOf(remote);
+  const unsigned reached_from = destination ? control.addresses.list[*destination].reached_from : 0;
+  if (reached_from + 1 == 1U << control.local_addresses.size()) return false;  // It has answered them all.
+  unsigned own = 0;
+  for (size_t local = 0; local < control.local_addresses.size(); ++local)
+    own |= unsigned{SideOf(config, control.local_addresses[local]) == config.side} << local;
+  return own != 0 && (own & reached_from) == 0;
+}
+
+}  // namespace
 
 PacketBuilder::PacketBuilder(const Control& control, Bytes& buffer, uint16_t path_mtu)
     : control_(control),
@@ -64,7 +79,8 @@ void Bundler::EndPacket() {
   // A chunk keeps its size once it has a TSN, whatever becomes of its path (RFC 9260, 7.3).
   const uint16_t limit = context_.common.path_mtus.LimitOf(route_);
   const bool fits = limit == 0 || sealed.size() <= PacketSizeFor(limit);
-  context_.Send(route_, sealed, may_wait_, control_.group.dscp, with_, perishable_, fits ? 0 : limit);
+  context_.Send(route_, sealed, may_wait_, control_.group.dscp, with_, perishable_,
+                IsUntried(context_.config, control_, route_.remote), fits ? 0 : limit);
   packet_.reset();
 }
 

@@ -27,6 +27,7 @@ struct Datagram {
   uint8_t hop_limit = 0;           // zero for the host's own. The link does not carry this either.
   bool checksum_verified = false;  // by the thread that received it; nor this
   bool perishable = false;         // For SendWith: it needs DiscountWait. Nor this.
+  bool is_untried = false;         // Its destination has never answered an address of this machine's. Nor this.
   uint16_t mtu = 0;                // If set, the packet is too large for its path, and must leave as IP fragments.
 
   bool IsIntact() const { return checksum_verified || wire::HasValidChecksum(packet); }

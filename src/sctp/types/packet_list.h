@@ -30,6 +30,7 @@ struct PacketList {
 
   IpAddress local;
   Transport transport = Transport::kUdp;
+  bool is_untried = false;  // as in each of them
   std::vector<Datagram> datagrams;
   std::vector<uint8_t> peer_queues;  // of each, so that a sending thread reads only its own
   std::array<uint32_t, kPeerQueues> count_by_peer_queue{};

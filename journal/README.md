@@ -2,7 +2,7 @@
 
 There is one entry for each decision. It begins with the decision in three sentences, and goes on to the problem, what was tried, the numbers, and what we guessed wrong.
 Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
-Entries before [shards](shards.md) say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
+Entries before [shards](shards.md) say `shards` or `io_threads` for today's `threads`. The WAL is the gateway's write-ahead log on the disk.
 The [glossary](../docs/concepts/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
 ## Twenty decisions that explain the design
@@ -90,7 +90,7 @@ These are in alphabetical order.
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
 - [avalanche](avalanche.md): 128,000 handshakes at once, and why we aborted some of them.
-- [back-pressure](back-pressure.md): Making messages wait before giving up the standby, knowing for how long, and moving a log that stands still.
+- [back-pressure](back-pressure.md): Making messages wait before giving up the standby, knowing for how long, and moving a log that stands still. **Partly replaced** by [one-policy](one-policy.md).
 - [bad-cable](bad-cable.md): Why loss cost the standby, and how the link now tells a bad cable from a full queue.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [baseline](baseline.md): The commit that speed work is measured against.
@@ -120,8 +120,8 @@ These are in alphabetical order.
 - [exec-fence](exec-fence.md): Keeping a program's effects behind its sends.
 - [exec-frequent-deaths](exec-frequent-deaths.md): A program that is killed every second.
 - [exec-go](exec-go.md): Two ways to serve Go programs.
-- [exec-output-commit](exec-output-commit.md): `hitless exec`: commit when the whole program rests.
-- [exec-set-aside](exec-set-aside.md): Messages that can be neither given again nor dropped.
+- [exec-output-commit](exec-output-commit.md): `hitless exec`: commit when the whole program rests. **Partly replaced** by [exec-receipts](exec-receipts.md).
+- [exec-set-aside](exec-set-aside.md): Messages that can be neither given again nor dropped. **Partly replaced** by [pair-holds-set-aside](pair-holds-set-aside.md).
 - [exec-succession-at-scale](exec-succession-at-scale.md): A successor with 2,000 associations.
 - [exec-unanswered-reads](exec-unanswered-reads.md): A read is finished by its answer. **Replaced** by [exec-receipts](exec-receipts.md).
 - [fair-order](fair-order.md): Quiet peers overtake a flood.
@@ -137,7 +137,7 @@ These are in alphabetical order.
 - [half-working-ports](half-working-ports.md): A port that loses packets or drops large ones, and a standby that reaches only some peers.
 - [handshakes-last](handshakes-last.md): Why 128,000 dials failed and stalled.
 - [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
-- [highest-rate](highest-rate.md): Towards 600,000 messages a second, where the packets are the limit: fewer of them, and a third sender.
+- [highest-rate](highest-rate.md): Towards 600,000 messages a second, where the packets are the limit: fewer of them, and a third sender. **Partly replaced** by [one-pool](one-pool.md).
 - [hold-down](hold-down.md): Adopting the address of a standby that misses some peers, and other rare stalls of peers with slow timers.
 - [sending-as-the-mate](sending-as-the-mate.md): When a busy primary may send from its mate's address.
 - [hot-standby](hot-standby.md): Where the milliseconds of a takeover went, what a standby now has ready, and what it still does not do early.
@@ -167,12 +167,12 @@ These are in alphabetical order.
 - [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets. **Partly replaced** by [one-policy](one-policy.md).
 - [own-lateness](own-lateness.md): Timers that allow for the gateway's own lateness.
 - [packaging](packaging.md): Packaging, and fitting the build and the tests on two cores.
-- [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
+- [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured. **Partly replaced** by [one-pool](one-pool.md).
 - [packet-path](packet-path.md): Huge pages, packets by reference, and heartbeats.
 - [packet-rings](packet-rings.md): Packet rings against ordinary sockets: both built and measured, and why sockets are the default. **Replaced** by [rings-behind-the-firewall](rings-behind-the-firewall.md).
 - [pair-at-rest](pair-at-rest.md): What an idle pair costs etcd.
 - [pair-holds-set-aside](pair-holds-set-aside.md): A second mailbox holds what is set aside.
-- [pair-owns-its-spools](pair-owns-its-spools.md): The pair owns its spools.
+- [pair-owns-its-spools](pair-owns-its-spools.md): The pair owns its spools. **Partly replaced** by [seal](seal.md).
 - [paths](paths.md): Two signaling networks, and paths that run through the standby: what has a timer, which way a SACK goes, and how the judge still knows a stale primary.
 - [payload-checksums](payload-checksums.md): A held message keeps a checksum.
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
@@ -203,7 +203,7 @@ These are in alphabetical order.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
 - [spares](spares.md): Replacing a dead machine: an offer in the record, one claim at a time, and addresses that go with the side.
 - [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it. **Replaced** by [spool](spool.md).
-- [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
+- [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found. **Partly replaced** by [seal](seal.md).
 - [starved-or-overloaded](starved-or-overloaded.md): Starved or overloaded.
 - [steady-path](steady-path.md): A shorter way for the ordinary message, and the huge pages that we built and removed.
 - [one-pool](one-pool.md): One pool of threads for the shards, the packets and the streams.
@@ -221,7 +221,7 @@ These are in alphabetical order.
 - [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
 - [two-disks](two-disks.md): Two disks, one log. **Partly replaced** by [proof-only](proof-only.md).
 - [unreplicated-commits](unreplicated-commits.md): A commit frees its messages only once it is replicated; and what else stood between the simulator and a million clean seeds.
-- [windows-of-one-packet](windows-of-one-packet.md): Goodput and sends in overload.
+- [windows-of-one-packet](windows-of-one-packet.md): Goodput and sends in overload. **Partly replaced** by [one-policy](one-policy.md).
 - [witnesses-and-handshakes](witnesses-and-handshakes.md): Faults that strike while an association opens or closes.
 - [workers](workers.md): Sharing the associations among several instances, a generation at a time.
 - [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
@@ -237,8 +237,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalls the peers.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
-- [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
-- [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 
 ### Partly mended
@@ -253,6 +251,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
+- [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
+- [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside. **Replaced** by [exec-receipts](exec-receipts.md).
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.

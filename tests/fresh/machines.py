@@ -1,8 +1,11 @@
 """The machines of docs/start/deployment.md: containers that boot one tree with systemd, on networks of their own."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 # On each network. A gateway adds its address on the peers' network itself.
@@ -14,6 +17,7 @@ _ADDRESSES = {
     "e": {"mgmt0": "203.0.113.11"},
 }
 _SWITCH = "fresh-switch"
+_GUEST = Path(__file__).resolve().parents[2] / "tools/guest.sh"
 _ENVIRONMENT = ["HOME=/root", "PATH=/usr/sbin:/usr/bin", "DEBIAN_FRONTEND=noninteractive"]
 
 
@@ -37,6 +41,11 @@ class Machine:
         if result.returncode:
             raise RuntimeError(f"On {self.name}, status {result.returncode}:\n{script}\n{result.stdout}{result.stderr}")
         return result.stdout
+
+    def cut_power(self) -> None:
+        for interface in _ADDRESSES[self.name]:
+            _run(f"ip -n {_SWITCH} link set {self.name}-{interface} nomaster")
+        os.kill(int(self._first_process()), signal.SIGKILL)
 
     def _connect(self, interface, address):
         port = f"{self.name}-{interface}"
@@ -105,3 +114,16 @@ def booted(tree):
         for machine in machines.values():
             machine.run("systemctl start multi-user.target")
         yield machines
+
+
+@contextlib.contextmanager
+def guests(addresses: list[str], command: list[str]) -> Iterator[None]:
+    """Runs `command` at each address of a booted site's peers' network, on a kernel that has SCTP."""
+    with contextlib.ExitStack() as running:
+        for number, address in enumerate(addresses):
+            _run(f"ip -n {_SWITCH} link add port{number} up master peers0 type veth peer guest{number}")
+            _run(f"ip -n {_SWITCH} link set guest{number} up arp off")
+            _run(f"ip netns exec {_SWITCH} ethtool --offload port{number} tx off")
+            line = ["ip", "netns", "exec", _SWITCH, str(_GUEST), f"guest{number}", f"{address}/24", *command]
+            running.callback(running.enter_context(subprocess.Popen(line, stdin=subprocess.PIPE)).terminate)
+        yield

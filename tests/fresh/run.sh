@@ -6,7 +6,7 @@ here=$(dirname "$(realpath "$0")")
 project=$here/../..
 folder=$(realpath -m "$1")
 shift
-[ $# -gt 0 ] || set -- build library documents stp
+[ $# -gt 0 ] || set -- build library documents stp proxy
 
 # Runs a command in a tree. It is pivot_root, because after chroot the kernel refuses the tests their user namespaces.
 inside() {
@@ -67,6 +67,12 @@ documents() {
 stp() {
   new_machine
   /usr/bin/python3 -B "$here/follow_stp_guide.py" "$tree"
+}
+
+proxy() {
+  "$project/tools/setup.sh"
+  new_machine
+  /usr/bin/python3 -B "$here/follow_proxy_guide.py" "$tree"
 }
 
 "$project/tools/setup.sh" "$here/packages.txt"

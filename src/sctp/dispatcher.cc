@@ -139,6 +139,9 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
     if (!tcb->HasLocalAddress(incoming.route.local)) return;
     // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
     if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, Ending::ForgottenShutdown());
+    // Likewise if the peer has accepted and at once ended it: the answer has overtaken the COOKIE ACK, and is no
+    // refusal.
+    if (initiator_.HasEchoedOnlyElsewhere(*tcb, incoming.route)) return;
     // It may be from before the path began to work. If it still holds, our own packets will draw another.
     if (incoming.may_be_a_copy() && tcb->is_up()) return;
     OnRejected(*tcb, incoming.route, Ending::Aborted(chunk, "the peer does not know it"), incoming.through_mate());

@@ -331,5 +331,28 @@ TEST_P(Dialing, HeartbeatThatOvertakesTheCookieAckIsAnswered) {
   EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 1u);
 }
 
+// journal/proxy.md. The standby has answered a heartbeat of a server that aborts every stranger.
+TEST_P(Dialing, RejectionOfAnotherPathThatOvertakesTheCookieAckIsNoRefusal) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  Route standbys = peer.route;
+  standbys.local = kSideB;
+  gateway.Receive(standbys, peer.Build(peer.tag, peer.Plain(kAbort, {}, wire::kTagReflected)), Arrival::kRelayed);
+  gateway.Flush();
+  peer.Send(peer.Plain(kCookieAck));
+  EXPECT_EQ(inbox().ups.size(), 1u);
+}
+
+TEST_P(Dialing, RejectionOfTheCookieIsARefusal) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  gateway.Receive(peer.route, peer.Build(peer.tag, peer.Plain(kAbort, {}, wire::kTagReflected)));
+  gateway.Flush();
+  peer.Send(peer.Plain(kCookieAck));
+  EXPECT_TRUE(inbox().ups.empty());
+}
+
 }  // namespace
 }  // namespace hitless::sctp::testing

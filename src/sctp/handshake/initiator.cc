@@ -188,6 +188,12 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
   return false;
 }
 
+bool Initiator::HasEchoedOnlyElsewhere(const Tcb& tcb, const Route& route) const {
+  const auto attempt = attempts_.find(tcb.id);
+  return tcb.state == State::kCookieEchoed && attempt != attempts_.end() && attempt->second.transmissions == 1 &&
+         RouteOfAttempt(context_, tcb, 0).local != route.local;
+}
+
 // Our INIT may have restarted an association that the peer still had, and nothing on the wire says so.
 bool Initiator::OnCookieAck(const Tcb& echoed) {
   const size_t leftovers = context_.store.leftovers().size();

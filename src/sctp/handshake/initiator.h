@@ -19,6 +19,9 @@ class Initiator {
   // For an association that is not up. Returns whether this packet began with the COOKIE ACK that brought it up.
   bool OnPacket(const Tcb& tcb, const Incoming& incoming);
 
+  // Whether the cookie has so far left only by another of our addresses than `route` has.
+  bool HasEchoedOnlyElsewhere(const Tcb& tcb, const Route& route) const;
+
   void Flush();
   Instant deadline() const { return schedule_.empty() ? kNever : schedule_.begin()->first; }
 

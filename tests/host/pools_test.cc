@@ -46,6 +46,7 @@ TEST_F(PoolFile, BadBackendIsRefusedWithItsLineAndTheRemedy) {
            {"['203.0.113.1:2905']", "name one on that network"},
            {"['192.0.2.11:2905 ']", "and a port"},
            {"['127.0.0.1:2905']", "that both machines can reach"},
+           {"['192.0.2.255:2905']", "the broadcast address of the `service` network"},
            {"['224.0.0.1:2905']", "the address of one machine"},
            {"['192.0.2.11:2905', '192.0.2.11:2905']", "remove one"}}) {
     EXPECT_THAT(ProblemWith(PoolOf(backends)), AllOf(StartsWith("h.toml:10: "), HasSubstr(remedy))) << backends;

@@ -6,6 +6,7 @@
 
 #include "sctp/state/standing_orders.h"
 #include "sctp/types/addresses.h"
+#include "wire/packet.h"
 
 namespace hitless::host {
 namespace {
@@ -16,6 +17,13 @@ using proxy::PoolSettings;
 // A backend whose stack is in its own process ends no association when it dies, and its successor aborts only those
 // that it hears of. So an idle one must speak up soon.
 constexpr Duration kHeartbeatToBackends = 5s;
+
+// A network of two addresses has none (RFC 3021).
+bool IsBroadcastOf(const IpAddress& address, const IpNetwork& network) {
+  if (address.family() != Family::kIpv4 || network.prefix_length > 30 || !network.Contains(address)) return false;
+  const uint32_t hosts = UINT32_MAX >> network.prefix_length;
+  return (wire::Load32(address.bytes(), 0) & hosts) == hosts;
+}
 
 void AddBackend(Section& section, std::string_view key, BackendSettings backend, Config& config) {
   PoolSettings& pool = config.pools.back();
@@ -90,6 +98,11 @@ std::optional<std::string> ObjectionTo(const BackendSettings& backend, const std
     const auto is_managers = [&](const Machine& machine) {
       return machine.management == address || machine.link == address;
     };
+    const auto is_its_broadcast = [&](const Machine& machine) {
+      return std::ranges::any_of(machine.service, std::bind_front(IsBroadcastOf, address));
+    };
+    if (std::ranges::any_of(config.machines, is_its_broadcast))
+      return "has the broadcast address of the `service` network; name the address of one machine";
     if (!sctp::IsUnicast(address)) return "must have the address of one machine";
     if (sctp::SideOf(config.node.sctp, address))
       return "has a `service` address of this pair; give the backend an address of its own";

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -24,9 +25,10 @@ class Barrier {
 
   // For every other packet that is made. All copies of an INIT bear one tag, so they must get one answer: a refusal
   // that left after an INIT ACK would end the association. An INIT ACK withdraws those that wait here. One that a
-  // paused mate may still hold cannot be withdrawn, so it is repeated in place of the INIT ACK.
+  // paused mate may still hold cannot be withdrawn, so it is repeated in place of the INIT ACK. While the network
+  // may still hold one, there is no answer.
   bool Admits(const sctp::Datagram& datagram, Instant now) {
-    return (waiting_.empty() && with_mate_.empty()) || Reconcile(datagram, now);
+    return (waiting_.empty() && with_mate_.empty() && refused_.empty()) || Reconcile(datagram, now);
   }
   // Forgets the packets for which `is_overtaken` holds.
   void DropIf(auto&& is_overtaken) {
@@ -46,9 +48,13 @@ class Barrier {
   };
 
   bool Reconcile(const sctp::Datagram& datagram, Instant now);
+  void NoteRefusal(ByteView denial, Instant now);
+  void ForgetRefusals(Instant now);
 
   std::deque<Waiting> waiting_;
-  std::deque<Waiting> with_mate_;  // each with the time at which it passed
+  std::deque<Waiting> with_mate_;                      // each with the time at which it passed
+  absl::flat_hash_map<uint64_t, Instant> refused_;     // when each INIT last was, by its ports and tag
+  std::deque<std::pair<uint64_t, Instant>> refusals_;  // the oldest first
 };
 
 }  // namespace hitless::replication

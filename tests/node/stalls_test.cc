@@ -255,6 +255,47 @@ TEST_F(Stalls, InitStaysRefusedWhileAPausedStandbyMayHoldItsRefusal) {
   EXPECT_TRUE(is_accepted(Side::kA, 7));
 }
 
+// The network may yet deliver a refusal, and the peer would believe it. See journal/proxy.md.
+class RefusedInit : public Stalls {
+ protected:
+  void SetUp() override {
+    pair.configure_sctp = [](sctp::Config& config) { config.max_associations = 1; };
+    pair.Form();
+    const uint32_t first = pair.Open(Side::kA).value();
+    pair.RunFor(100ms);
+    ASSERT_FALSE(IsAccepted(Side::kA, 7));
+    ASSERT_EQ(Count(ChunkType::kAbort), 1u);
+    pair.peer_port = 5000;
+    pair.FromPeer(Side::kA, first, {ChunkType::kAbort, 0, {}});
+    pair.RunFor(100ms);
+  }
+
+  bool IsAccepted(Side side, uint32_t tag) {
+    sent.clear();
+    pair.peer_port = 5001;
+    pair.FromPeer(side, 0, {ChunkType::kInit, 0, sim::Writer{}.U32(tag).U32(65536).U16(2).U16(2).U32(1).bytes});
+    pair.RunFor(100ms);
+    return Count(ChunkType::kInitAck) == 1;
+  }
+};
+
+TEST_F(RefusedInit, IsNotAcceptedWhileTheNetworkMayHoldItsRefusal) {
+  EXPECT_FALSE(IsAccepted(Side::kA, 7));
+  EXPECT_TRUE(IsAccepted(Side::kA, 8));
+  pair.RunFor(3s);
+  EXPECT_FALSE(IsAccepted(Side::kB, 7));
+  pair.RunFor(1s);
+  EXPECT_TRUE(IsAccepted(Side::kA, 7));
+}
+
+// Fails with: knows nothing of the refusal
+TEST_F(RefusedInit, KnownBugIsNotAcceptedByASuccessorEither) {
+  pair.Kill(Side::kA);
+  pair.RunFor(500ms);
+  ASSERT_TRUE(IsAccepted(Side::kB, 8));
+  EXPECT_FALSE(IsAccepted(Side::kB, 7)) << "The successor knows nothing of the refusal.";
+}
+
 // journal/bug-handshake-and-close.md
 class FirstDial : public Stalls {
  protected:

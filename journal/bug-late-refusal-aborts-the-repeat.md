@@ -14,6 +14,6 @@ It was dropped only if the association was already up by then. This was found by
 
 **Cost.** Each INIT ACK looks through the packets at the barrier, which are at most 4,096 and usually none.
 
-**Limit.** A refusal that has left can still be overtaken in the network. No endpoint can call that back. One that a paused standby holds [now binds the primary](proxy.md#a-paused-standbys-late-refusal).
+**Limit.** A refusal that has left can still be overtaken in the network. No endpoint can call that back. So a refusal [now binds the primary that made it](proxy.md#a-paused-standbys-late-refusal).
 
 Attacked: a real pair got 96 refused INITs, each followed by a sound one with its tag. The ABORT came last 3 times, against 77 with c223497, and only when the two went to different machines.

@@ -103,7 +103,12 @@ A standby that was paused for 1.2 s sent the refusal of an INIT after the primar
 | An INIT that the mate may yet refuse stays refused. | Chosen. The peer dials again with a new tag, as it would have if the refusal had been on time. The primary forgets a refusal 1 s after it, if its standby is then in sync. |
 
 A primary can likewise be paused between its look at the lease and its send, and its successor knows nothing of that refusal. Only the fence stops it. Without one, 1 seed of 8,000 showed it (`--class proxy --seed 1914` at c944c324).
-The network can also deliver a refusal late, as it can to any SCTP endpoint (`--seed 4844 --shards`). To let every refusal bind for some seconds would mend that, by dropping `leaves_by_mate`. We have not tried it, for fear of peers and scripted tests that use one tag again.
+The network can also deliver a refusal late, as it can to any SCTP endpoint. In seed 3100006318 it doubled an INIT just as the pool began to listen, and the ABORT of one copy came 2 ms after the other's COOKIE ACK.
+So the primary now gives no INIT ACK to an INIT that it has refused in the last 4 s. It stays silent, and does not refuse again: a repeat would have to bind in its turn, and would shut out for ever a peer that always uses one tag.
+A peer that got the refusal draws a new tag, and waits for nothing. The refusals are in a hash table, since a crowd's INIT ACKs would otherwise each search thousands.
+
+**What is left** is a change of primary between the two answers (`--seed 4844 --shards`, and `RefusedInit.KnownBugIsNotAcceptedByASuccessorEither`). It is a bug and no limit, since a design could do better.
+To log each refusal would let any stranger write to both disks. A successor that answered no INIT for 4 s would lengthen every takeover, to mend what needs a refusal, a copy, a delay and a takeover at once.
 Seed 2112 fails in the simulator's own backend, which takes a late cookie of its killed process for a wrong one.
 
 ### Speed

@@ -219,3 +219,7 @@ A model that had written none of these read their diffs. It ran no mutant for th
 | `OwnSpool.LeavesOutWhatATwinReleasedThoughThatLineageHasEndedToo` | As an expected failure it threw the second lineage's log away, and with it the only record of the release. Like the real script, it now hands that log in after the owner has woken. It also demands that nothing is read before then. |
 | `Sealing.StaleCopyThatReturnsAfterTheReleaseIsRemovedUnread` | The names are now forgotten only after 16 later seals, so it records those first. Its assertions are the same. |
 | `Compatibility.FramesFromALibrary*` | It lists the new frame 30. |
+
+## The arbiter's client
+
+`Etcd.MemberThatNeedsLonger*` allowed five tries against a member that was stopped for 2.5 s. It now allows one, against 6 s, which is stricter.

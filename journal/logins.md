@@ -1,7 +1,7 @@
 # A fleet's logins
 
 **Decision.** A client logs in to etcd only at a member that has just refused it, holds back at random while that member is slow, and waits
-30 s for the answer. It blames its token for a silence only if a request without the token is answered meanwhile. `fleet status` spreads its
+30 s for the answer. It blames its token for a silence only if a request without the token is answered meanwhile. [Two later runs of the fleet](site-loss-of-300-pairs.md#a-herd-that-feeds-itself) made that stricter. `fleet status` spreads its
 questions over one second.
 
 **Problem.** etcd checks each password with bcrypt, which takes about 60 ms of a core at its default cost. Our tests set `--bcrypt-cost 4`, so they never

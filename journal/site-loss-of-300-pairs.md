@@ -93,3 +93,27 @@ A twelfth pair had the same history, and only stalled. Of the 10 other pairs ove
 ## The third run
 
 **The question.** Does that mend keep the calls of a site that goes dark unevenly? The run repeats the second, on 0e21953c.
+
+**It did not get that far: etcd was swamped before the load began, and never recovered.** The rig turned passwords on only after the 600 gateways of 8d79fdb8 had started, so they all logged in at once, which is that version's known fault.
+No pair could drain, and so no primary rolled. The cut then met pairs that said "unprotected", and nobody could take over. The four pairs that were judged lost all their associations; the others' reports were not made.
+
+But from the site's return on, all 600 gateways were of 0e21953c, and **etcd stayed swamped for the remaining 80 s.** That was our fault. It had no leader for most of that time, and a member logged up to 100 abandoned handshakes a second.
+
+## A herd that feeds itself
+
+`tests/operations/herd_trial.py` shows it on one machine, with real gateways. The unit test's clients never swap, and hid it. There were three loops:
+
+1. **A slow answer drew in the other members.** A read went to a second member after 0.1 s, and then to the third. So a slow etcd got five times its load at rest, which kept it slow with no login and no election.
+   A member now counts as silent only after twice the quickest of the last four calls. So one slow answer delays no takeover, which was the reason to leave this out before. A call that times out moves on to the next member.
+2. **Requests were still given up, with their connections.** A swap had 2 s, and any quick error reset a read's patience. The patience is gone: every request may wait 30 s, and TCP's keepalive finds a machine that has died with one in hand.
+3. **Elections looked like a stale token.** A failure between two answers is common when the leader keeps changing. A token is now blamed only if its request goes on waiting after a later one without it was answered. We read this one in the code, and did not count it.
+
+Seconds until all are protected, with 100 pairs and all of etcd on one core, which is twice the guide's load, and `GOMAXPROCS=4`. Each is one run.
+
+| | after the start | after passwords are turned on | after a site's return |
+| --- | --- | --- | --- |
+| 0e21953c | 30 | 35 | none in 50 |
+| the second and third mends | 10 | 30 | none in 60 |
+| all three | 10 | 40, and 97 pairs in 25 | 25 |
+
+With 50 pairs 0e21953c needed 5, 15 and 15 s, and with 100 pairs on three cores 5, 10 and 17 s. With 80 pairs on one core it did not recover from the return, but its gateways were short of cores too.

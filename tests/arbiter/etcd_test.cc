@@ -98,6 +98,46 @@ TEST(Etcd, PatientPairAsksOneMemberAtFirst) {
   EXPECT_EQ(asked, 1);
 }
 
+// Answers each call after `wait`, at whichever member it is asked. Returns how many members were asked.
+int AskSlowCluster(EtcdCluster& cluster, Duration wait) {
+  const auto asked = std::make_shared<std::atomic<int>>();
+  const auto first = std::make_shared<std::promise<EtcdMember::Done>>();
+  std::promise<void> ended;
+  const auto attempt = [asked, first](EtcdMember&, EtcdMember::Done done) {
+    if (++*asked == 1) first->set_value(std::move(done));
+  };
+  cluster.Ask(1ms, attempt, [&](auto) { ended.set_value(); });
+  const EtcdMember::Done answer = first->get_future().get();
+  std::this_thread::sleep_for(wait);
+  cluster.Ask(
+      1min, [answer](EtcdMember&, EtcdMember::Done done) { answer(nlohmann::json()), done(absl::UnknownError("")); },
+      [](auto) {});
+  ended.get_future().get();
+  return *asked;
+}
+
+TEST(Etcd, ClusterThatIsAlwaysSlowIsAskedAtOneMemberButOneSlowAnswerDelaysNothing) {
+  EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}});
+  EXPECT_GE(AskSlowCluster(cluster, 1100ms), 2);
+  EXPECT_GE(AskSlowCluster(cluster, 1100ms), 2);
+  AskSlowCluster(cluster, 1100ms);
+  AskSlowCluster(cluster, 1100ms);
+  EXPECT_EQ(AskSlowCluster(cluster, 1100ms), 1);
+}
+
+TEST(Etcd, SilentMemberOfASlowClusterIsNotAskedFirstAgain) {
+  EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}, .timeout = 1min});
+  std::vector<const EtcdMember*> asked;
+  for (int call = 0; call < 2; ++call) {
+    std::promise<void> ended;
+    cluster.Ask(
+        1ms, [&](EtcdMember& member, EtcdMember::Done) { asked.push_back(&member); }, [&](auto) { ended.set_value(); });
+    ended.get_future().get();
+  }
+  ASSERT_EQ(asked.size(), 2);
+  EXPECT_NE(asked[0], asked[1]);
+}
+
 TEST(Etcd, FleetSpreadsEvenlyOverTheMembersThatAreLeft) {
   for (const char* lost : {"one", "two", "three"}) {
     std::map<std::string, int> share;
@@ -121,24 +161,20 @@ TEST(Etcd, ReadsThatFindEveryMemberBusyWaitForIt) {
 }
 
 // A client that always gave up first would have the member make a TLS handshake for each read, and answer none.
-TEST(Etcd, MemberThatNeedsLongerThanARequestLastsIsHeardInTheEnd) {
+TEST(Etcd, MemberThatNeedsLongerThanItsCallerWaitsIsHeardInTheEnd) {
   Etcd etcd;
   etcd.Start();
   const Config config = etcd.ConfigFor("pair");
   auto loop = std::make_unique<HttpLoop>(config);
   EtcdLogin login(config, *loop);
   EtcdMember member(config.endpoints[0], login, *loop);
-  bool is_heard = false;
-  for (int tries = 0; tries < 5 && !is_heard; ++tries) {
-    etcd.Signal(0, SIGSTOP);
-    std::promise<bool> answered;
-    loop->After(0s, [&] { member.Poll("{}", [&](const auto& reply) { answered.set_value(reply.ok()); }); });
-    std::this_thread::sleep_for(kGiveUpAfter + 500ms);
-    etcd.Signal(0, SIGCONT);
-    is_heard = answered.get_future().get();
-  }
+  etcd.Signal(0, SIGSTOP);
+  std::promise<bool> answered;
+  loop->After(0s, [&] { member.Poll("{}", [&](const auto& reply) { answered.set_value(reply.ok()); }); });
+  std::this_thread::sleep_for(3 * kGiveUpAfter);
+  etcd.Signal(0, SIGCONT);
+  EXPECT_TRUE(answered.get_future().get());
   loop.reset();
-  EXPECT_TRUE(is_heard);
 }
 
 TEST(Etcd, MemberWithoutAMajorityAnswersNoRead) {

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "host/arbiter/arbiter.h"
+#include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/secure_random.h"
 
@@ -28,14 +29,12 @@ struct EtcdCluster::Call {
   Duration timeout;
   Attempt attempt;
   EtcdMember::Done done;  // empty once called
+  Instant asked_at = Now();
   size_t first = 0;
   size_t started = 0;
   std::vector<std::string> failures;
 
-  void Finish(absl::StatusOr<Json> result) {
-    if (done) std::exchange(done, nullptr)(std::move(result));
-  }
-  void Fail() { Finish(absl::UnavailableError(fmt::format("etcd: {}", fmt::join(failures, "; ")))); }
+  absl::Status Failure() const { return absl::UnavailableError(fmt::format("etcd: {}", fmt::join(failures, "; "))); }
 };
 
 std::vector<std::string> InOrderOfAsking(const Config& config) {
@@ -74,17 +73,30 @@ void EtcdCluster::Ask(Duration timeout, Attempt attempt, EtcdMember::Done done) 
     call->first = preferred_;
     TryNext(call);
   });
-  loop_.After(kGiveUpAfter, [call] {
+  loop_.After(kGiveUpAfter, [this, call] {
+    if (!call->done) return;
+    preferred_ = (call->first + call->started) % members_.size();
     call->failures.push_back("no answer in time; is a majority of its members up?");
-    call->Fail();
+    End(*call, call->Failure());
   });
+}
+
+void EtcdCluster::End(Call& call, absl::StatusOr<Json> result) {
+  // A quick failure shows nothing of the load: it is what a member gives that is still busy with an earlier call.
+  const Duration waited = Now() - call.asked_at;
+  if (result.ok() || waited >= kGiveUpAfter) {
+    std::shift_right(latest_waits_.begin(), latest_waits_.end(), 1);
+    latest_waits_.front() = waited;
+  }
+  std::exchange(call.done, nullptr)(std::move(result));
 }
 
 void EtcdCluster::TryNext(const std::shared_ptr<Call>& call) {
   if (!call->done || call->started == members_.size()) return;
   const size_t member = (call->first + call->started++) % members_.size();
   const bool asked_majority = call->started > members_.size() / 2;
-  loop_.After(asked_majority ? kTimeoutWithMajority : call->timeout, [this, call] { TryNext(call); });
+  const Duration timeout = asked_majority ? kTimeoutWithMajority : call->timeout;
+  loop_.After(std::max(timeout, 2 * std::ranges::min(latest_waits_)), [this, call] { TryNext(call); });
   call->attempt(members_[member],
                 [this, call, member](absl::StatusOr<Json> result) { OnAttemptEnded(call, member, std::move(result)); });
 }
@@ -93,11 +105,11 @@ void EtcdCluster::OnAttemptEnded(const std::shared_ptr<Call>& call, size_t membe
   if (!call->done) return;
   if (!result.ok()) {
     call->failures.emplace_back(result.status().message());
-    return call->failures.size() == members_.size() ? call->Fail() : TryNext(call);
+    return call->failures.size() == members_.size() ? End(*call, call->Failure()) : TryNext(call);
   }
   preferred_ = member;
   if (on_first_answer_) std::exchange(on_first_answer_, nullptr)();
-  call->Finish(std::move(result));
+  End(*call, std::move(result));
 }
 
 bool EtcdCluster::AreAllPolling() const { return std::ranges::all_of(members_, &EtcdMember::is_polling); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "host/arbiter/etcd_member.h"
@@ -11,6 +12,9 @@ std::vector<std::string> InOrderOfAsking(const Config& config);
 
 // Asks etcd's members in turn without waiting for any to fail, since a dead machine does not refuse: it says nothing.
 // The first answer wins, and its member is asked first next time.
+//
+// A cluster that is slow for its load would stay slow if a whole fleet asked every member. So a member counts as
+// silent only when it takes twice as long as the quickest of the last few calls did.
 class EtcdCluster {
  public:
   using Attempt = std::function<void(EtcdMember&, EtcdMember::Done)>;
@@ -28,6 +32,7 @@ class EtcdCluster {
  private:
   struct Call;
 
+  void End(Call& call, absl::StatusOr<nlohmann::json> result);
   void TryNext(const std::shared_ptr<Call>& call);
   void OnAttemptEnded(const std::shared_ptr<Call>& call, size_t member, absl::StatusOr<nlohmann::json> result);
   void Warm(EtcdMember& member, const std::string& read);
@@ -36,6 +41,7 @@ class EtcdCluster {
   EtcdLogin login_;
   std::deque<EtcdMember> members_;
   size_t preferred_ = 0;
+  std::array<Duration, 4> latest_waits_{};
   std::function<void()> on_first_answer_;
   HttpLoop loop_;  // last, so that its thread ends first
 };

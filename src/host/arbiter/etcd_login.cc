@@ -18,7 +18,6 @@ constexpr Duration kPromptAnswer = 100ms;
 // A member is slow in proportion to the logins that it has in hand, and so, roughly, to those that are yet to come.
 constexpr int kSpreadPerSlowness = 40;
 constexpr Duration kLongestSpread = 20s;
-constexpr Duration kLoginTimeout = 30s;
 // An idle member needs less for a login. One that takes longer may have died, so an idle one is asked as well.
 constexpr Duration kUsualLogin = 150ms;
 constexpr Duration kLongestLoginPause = 8s;  // to twice that
@@ -68,10 +67,10 @@ void EtcdLogin::Begin(const std::string& url) {
     const bool needs_none = absl::EndsWith(reply.status().message(), "authentication is not enabled");
     if (needs_none) token_.clear();
     OnEnded(needs_none ? absl::OkStatus() : reply.status(), Now() - began_at);
+    if (token_ != former && !former.empty()) loop_.Revoke(former);  // A restored cluster would never answer those.
   };
   loop_.Post({.url = url + "/v3/auth/authenticate",
-              .body = credentials.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-              .timeout = kLoginTimeout},
+              .body = credentials.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)},
              on_response);
 }
 

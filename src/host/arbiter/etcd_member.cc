@@ -14,8 +14,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr char kTransactPath[] = "/v3/kv/txn";
-constexpr Duration kDoubtEvery = 1s;
-constexpr Duration kLongestPatience = 30s;
+constexpr Duration kOvertakenFor = 1s;
 
 }  // namespace
 
@@ -70,22 +69,14 @@ void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, 
                });
 }
 
-void EtcdMember::Post(HttpRequest request, HttpLoop::Done done) {
-  const bool is_swap = request.open_since.has_value();  // which is of no use later
-  if (!is_swap) request.timeout = std::clamp(latest_wait_ * 3 / 2, kGiveUpAfter, kLongestPatience);
-  loop_.Post(std::move(request), [this, done = std::move(done), posted_at = Now()](absl::StatusOr<HttpResponse> reply) {
-    if (reply.ok()) answered_at_ = Now();
-    // If it has answered another meanwhile, then this one did not fail for its slowness.
-    if (reply.ok() || answered_at_ < posted_at) latest_wait_ = Now() - posted_at;
-    done(std::move(reply));
-  });
-}
-
 // Without a token it asks all the same. The refusal shows that this member is alive, and how busy.
 void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
   request.authorization = login_.token();
-  Post(request, [this, request, done = std::move(done), may_log_in,
-                 posted_at = Now()](const absl::StatusOr<HttpResponse>& response) {
+  const auto has_ended = std::make_shared<bool>();
+  if (!login_.token().empty()) DoubtToken(Now(), has_ended);
+  loop_.Post(request, [this, request, done = std::move(done), may_log_in,
+                       has_ended](const absl::StatusOr<HttpResponse>& response) {
+    *has_ended = true;
     absl::StatusOr<Json> result = InterpretReply(response);
     if (result.ok()) {
       login_.OnAccepted();
@@ -93,7 +84,6 @@ void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
       return done(std::move(result));
     }
     if (!absl::IsUnauthenticated(result.status()) || !login_.has_user() || !may_log_in) {
-      if (!request.authorization.empty() && request.authorization == login_.token()) DoubtToken(posted_at);
       return done(WithUrl(result.status()));
     }
     const auto post_again = [this, request, done](const absl::Status& renewal) {
@@ -106,19 +96,24 @@ void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
 
 // A token names a place in etcd's log. A restored cluster, whose log starts again, does not refuse one from before: it
 // waits to reach that place. That looks like an outage, after which the token would still be good. So the token is
-// blamed only if the member answers a request without it both before and after it has failed one with it.
-void EtcdMember::DoubtToken(Instant failed_request_posted_at) {
-  if (login_.accepted_at() > failed_request_posted_at || Now() < doubted_at_ + kDoubtEvery) return;
-  doubted_at_ = Now();
-  const auto judge = [this, failed_request_posted_at,
-                      token = login_.token()](const absl::StatusOr<HttpResponse>& response) {
+// blamed only if a request with it goes on waiting after the member has answered a later one without it.
+void EtcdMember::DoubtToken(Instant posted_at, std::shared_ptr<const bool> has_ended) {
+  const auto is_stuck = [this, posted_at, has_ended] { return !*has_ended && login_.accepted_at() < posted_at; };
+  const auto judge = [this, is_stuck](const absl::StatusOr<HttpResponse>& response) {
+    doubting_ = false;
     const absl::Status status = InterpretReply(response).status();
-    if ((!status.ok() && !absl::IsUnauthenticated(status)) || token != login_.token()) return;
-    if (serves_since_ <= login_.accepted_at()) serves_since_ = Now();
-    if (serves_since_ > failed_request_posted_at) return;
-    login_.Renew(url_, Now() - response->asked_at, [](const absl::Status&) {});
+    if (!status.ok() && !absl::IsUnauthenticated(status)) return;
+    // The slower the member is, the more it reorders.
+    const Duration took = Now() - response->asked_at;
+    loop_.After(kOvertakenFor + 2 * took, [this, is_stuck, took] {
+      if (is_stuck()) login_.Renew(url_, took, [](const absl::Status&) {});
+    });
   };
-  Post({url_ + "/v3/kv/range", R"({"key": "AA=="})"}, judge);
+  loop_.After(kGiveUpAfter, [this, posted_at, has_ended, is_stuck, judge] {
+    if (!is_stuck()) return;
+    if (!std::exchange(doubting_, true)) loop_.Post({url_ + "/v3/kv/range", R"({"key": "AA=="})"}, judge);
+    DoubtToken(posted_at, has_ended);
+  });
 }
 
 absl::Status EtcdMember::WithUrl(const absl::Status& failure) const {

@@ -8,9 +8,6 @@
 namespace hitless::host::arbiter {
 
 // Transactions with one member of etcd, through its JSON gateway. It lives on the HttpLoop's thread.
-//
-// A request that is given up takes its connection along, so the next one costs the member a TLS handshake, and a fleet
-// that does so keeps a slow member slow for ever. Reads therefore wait the longer, the slower the member has been.
 class EtcdMember {
  public:
   using Done = std::function<void(absl::StatusOr<nlohmann::json>)>;
@@ -41,18 +38,14 @@ class EtcdMember {
   void AwaitPoll(std::string read, std::function<void(absl::Status)> done);  // the one under way, or else a new one
   absl::Status Silence() const;
   absl::Status WithUrl(const absl::Status& failure) const;
-  void Post(HttpRequest request, HttpLoop::Done done);
   void PostLoggedIn(HttpRequest request, Done done, bool may_log_in = true);
-  void DoubtToken(Instant failed_request_posted_at);
+  void DoubtToken(Instant posted_at, std::shared_ptr<const bool> has_ended);
 
   const std::string url_;
   EtcdLogin& login_;
   HttpLoop& loop_;
   std::optional<KnownCluster> cluster_;  // from the latest success
-  Instant doubted_at_ = kLongAgo;
-  Instant serves_since_ = kLongAgo;  // its first answer without the token, since that was last accepted
-  Instant answered_at_ = kLongAgo;
-  Duration latest_wait_{};  // for the end of a request, answered or not
+  bool doubting_ = false;                // A request without the token is under way.
   bool polling_ = false;
   std::function<void(absl::Status)> awaiting_poll_;
   std::vector<Done> awaiting_next_poll_;

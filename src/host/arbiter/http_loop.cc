@@ -14,6 +14,8 @@ namespace {
 // More than can be under way. Busy connections count too, so under a lower limit stuck requests close the warm ones.
 constexpr long kMaxConnections = 1024;
 constexpr size_t kMaxResponse = 64 * kMiB;
+constexpr Duration kLongestRequest = 30s;
+constexpr long kKeepAliveAfterSeconds = 4;  // This finds a machine that has died with a request in hand.
 
 long WholeMilliseconds(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
 
@@ -75,7 +77,10 @@ struct HttpLoop::Transfer {
     Set(CURLOPT_PROXY, "");
     Set(CURLOPT_NOSIGNAL, 1L);
     Set(CURLOPT_QUICK_EXIT, 1L);  // a timeout does not wait for a name lookup that hangs
-    Set(CURLOPT_TIMEOUT_MS, WholeMilliseconds(request.timeout));
+    Set(CURLOPT_TIMEOUT_MS, WholeMilliseconds(kLongestRequest));
+    Set(CURLOPT_TCP_KEEPALIVE, 1L);
+    Set(CURLOPT_TCP_KEEPIDLE, kKeepAliveAfterSeconds);
+    Set(CURLOPT_TCP_KEEPINTVL, WholeMilliseconds(kGiveUpAfter) / 1000);
     Set(CURLOPT_ERRORBUFFER, error.data());
     Set(CURLOPT_WRITEFUNCTION, &OnBytes);
     Set(CURLOPT_WRITEDATA, this);
@@ -133,6 +138,14 @@ void HttpLoop::Post(HttpRequest request, Done done) {
   transfers_.emplace(transfer->handle, std::move(transfer));
 }
 
+void HttpLoop::Revoke(const std::string& authorization) {
+  std::vector<void*> revoked;
+  for (const auto& [handle, transfer] : transfers_) {
+    if (transfer->request.authorization == authorization) revoked.push_back(handle);
+  }
+  for (void* handle : revoked) Finish(handle, absl::UnauthenticatedError("the token has been replaced"));
+}
+
 void HttpLoop::Run() {
   pthread_setname_np(pthread_self(), "arbiter");
   while (!stopping_) {
@@ -158,12 +171,15 @@ Instant HttpLoop::RunDueTasks() {
 bool HttpLoop::FinishTransfers() {
   bool any = false;
   for (int left = 0; const CURLMsg* message = curl_multi_info_read(multi_, &left); any = true) {
-    const auto transfer = std::move(transfers_.extract(message->easy_handle).mapped());
-    auto result = transfer->Result(message->data.result);
-    curl_multi_remove_handle(multi_, transfer->handle);
-    transfer->done(std::move(result));
+    Finish(message->easy_handle, transfers_.at(message->easy_handle)->Result(message->data.result));
   }
   return any;
+}
+
+void HttpLoop::Finish(void* handle, absl::StatusOr<HttpResponse> result) {
+  const auto transfer = std::move(transfers_.extract(handle).mapped());
+  curl_multi_remove_handle(multi_, handle);
+  transfer->done(std::move(result));
 }
 
 }  // namespace hitless::host::arbiter

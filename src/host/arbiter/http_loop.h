@@ -21,7 +21,6 @@ struct HttpRequest {
   std::string authorization;
   // Fails with kAborted, sending nothing, rather than use a connection that was not yet open at this time.
   std::optional<Instant> open_since;
-  Duration timeout = kGiveUpAfter;
 };
 
 struct HttpResponse {
@@ -32,6 +31,9 @@ struct HttpResponse {
 
 // A thread that runs timers and any number of POSTs at once. Each has a connection to itself while it runs, and
 // leaves it open for the next.
+//
+// A request that is given up takes its connection along, so the next one costs the server a TLS handshake, and a fleet
+// that does so keeps a slow server slow for ever. So a request waits long, unless the server's machine is gone.
 class HttpLoop {
  public:
   using Done = std::function<void(absl::StatusOr<HttpResponse>)>;
@@ -41,6 +43,7 @@ class HttpLoop {
 
   void After(Duration delay, std::function<void()> task);  // from any thread
   void Post(HttpRequest request, Done done);               // only from a task or a callback
+  void Revoke(const std::string& authorization);           // Likewise. Its requests end with kUnauthenticated.
 
  private:
   struct Transfer;
@@ -48,6 +51,7 @@ class HttpLoop {
   void Run();
   Instant RunDueTasks();
   bool FinishTransfers();
+  void Finish(void* handle, absl::StatusOr<HttpResponse> result);
 
   const Config tls_;
   void* multi_;

@@ -12,4 +12,5 @@ set_tests_properties(known_bugs PROPERTIES PROCESSORS 2)
 add_custom_target(programs)
 add_dependencies(programs hitless hitless-relay relay_load
                  hitless-capture hitless-drill-application hitless-echo hitless-judge hitless-m3ua
-                 hitless-exec hitless-lean-peer hitless-peer hitless-plain-relay hitless-rogue hitless-wire)
+                 hitless-exec hitless-lean-peer hitless-peer hitless-plain-relay hitless-rogue hitless-socket-peer
+                 hitless-wire)

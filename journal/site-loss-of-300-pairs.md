@@ -106,7 +106,8 @@ But from the site's return on, all 600 gateways were of 0e21953c, and **etcd sta
 1. **A slow answer drew in the other members.** A read went to a second member after 0.1 s, and then to the third. So a slow etcd got five times its load at rest, which kept it slow with no login and no election.
    A member now counts as silent only after twice the quickest of the last four calls. So one slow answer delays no takeover, which was the reason to leave this out before. A call that times out moves on to the next member.
 2. **Requests were still given up, with their connections.** A swap had 2 s, and any quick error reset a read's patience. The patience is gone: every request may wait 30 s, and TCP's keepalive finds a machine that has died with one in hand.
-3. **Elections looked like a stale token.** A failure between two answers is common when the leader keeps changing. A token is now blamed only if its request goes on waiting after a later one without it was answered. We read this one in the code, and did not count it.
+3. **Elections looked like a stale token.** A failure between two answers is common when the leader keeps changing. A token is now blamed only if its request goes on waiting while two later ones without it are answered. We read this one in the code, and did not count it.
+   Our first form waited a second after one such answer, and then logged in by how quick that had been. That measure was stale, so 100 gateways made 240 logins at once.
 
 Seconds until all are protected, with 100 pairs and all of etcd on one core, which is twice the guide's load, and `GOMAXPROCS=4`. Each is one run.
 

@@ -74,7 +74,8 @@ class Fleet:
         run(self.hitless, "init", f"p{number}", "-o", out, *addresses, "--transport", "udp", *etcd)
         for node in "ab":
             file = out / node / "hitless.toml"
-            own = f'state_dir = "{out}/state-{node}"\nrun_dir = "{out}/run-{node}"\nio_threads = 1\nrealtime_priority = 0\n'
+            own = f'state_dir = "{out}/state-{node}"\nrun_dir = "{out}/run-{node}"\n'
+            own += "io_threads = 1\nrealtime_priority = 0\n"
             slow = "\n[failover]\nheartbeat_interval_ms = 100\nsuspect_after_ms = 400\n"
             file.write_text(own + file.read_text().replace(f"hitless-p{number}", "root") + slow)
             (out / node / "etcd.password").write_text("example\n")

@@ -14,7 +14,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr char kTransactPath[] = "/v3/kv/txn";
-constexpr Duration kOvertakenFor = 1s;
+constexpr Duration kDoubtEvery = 1s;
 
 }  // namespace
 
@@ -73,7 +73,10 @@ void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, 
 void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
   request.authorization = login_.token();
   const auto has_ended = std::make_shared<bool>();
-  if (!login_.token().empty()) DoubtToken(Now(), has_ended);
+  const auto is_stuck = [this, has_ended, posted_at = Now()] {
+    return !*has_ended && login_.accepted_at() < posted_at;
+  };
+  if (!login_.token().empty()) DoubtToken(is_stuck, kGiveUpAfter, false);
   loop_.Post(request, [this, request, done = std::move(done), may_log_in,
                        has_ended](const absl::StatusOr<HttpResponse>& response) {
     *has_ended = true;
@@ -96,23 +99,20 @@ void EtcdMember::PostLoggedIn(HttpRequest request, Done done, bool may_log_in) {
 
 // A token names a place in etcd's log. A restored cluster, whose log starts again, does not refuse one from before: it
 // waits to reach that place. That looks like an outage, after which the token would still be good. So the token is
-// blamed only if a request with it goes on waiting after the member has answered a later one without it.
-void EtcdMember::DoubtToken(Instant posted_at, std::shared_ptr<const bool> has_ended) {
-  const auto is_stuck = [this, posted_at, has_ended] { return !*has_ended && login_.accepted_at() < posted_at; };
-  const auto judge = [this, is_stuck](const absl::StatusOr<HttpResponse>& response) {
+// blamed only if a request with it goes on waiting while the member answers two later ones without it.
+void EtcdMember::DoubtToken(std::function<bool()> is_stuck, Duration after, bool was_overtaken) {
+  const auto judge = [this, is_stuck, was_overtaken](const absl::StatusOr<HttpResponse>& response) {
     doubting_ = false;
     const absl::Status status = InterpretReply(response).status();
-    if (!status.ok() && !absl::IsUnauthenticated(status)) return;
-    // The slower the member is, the more it reorders.
+    if (!status.ok() && !absl::IsUnauthenticated(status)) return DoubtToken(is_stuck, kGiveUpAfter, false);
     const Duration took = Now() - response->asked_at;
-    loop_.After(kOvertakenFor + 2 * took, [this, is_stuck, took] {
-      if (is_stuck()) login_.Renew(url_, took, [](const absl::Status&) {});
-    });
+    if (was_overtaken && is_stuck()) login_.Renew(url_, took, [](const absl::Status&) {});
+    DoubtToken(is_stuck, kDoubtEvery + 2 * took, true);  // The slower the member is, the more it reorders.
   };
-  loop_.After(kGiveUpAfter, [this, posted_at, has_ended, is_stuck, judge] {
+  loop_.After(after, [this, is_stuck, judge] {
     if (!is_stuck()) return;
-    if (!std::exchange(doubting_, true)) loop_.Post({url_ + "/v3/kv/range", R"({"key": "AA=="})"}, judge);
-    DoubtToken(posted_at, has_ended);
+    if (std::exchange(doubting_, true)) return DoubtToken(is_stuck, kGiveUpAfter, false);
+    loop_.Post({url_ + "/v3/kv/range", R"({"key": "AA=="})"}, judge);
   });
 }
 

@@ -39,7 +39,7 @@ class EtcdMember {
   absl::Status Silence() const;
   absl::Status WithUrl(const absl::Status& failure) const;
   void PostLoggedIn(HttpRequest request, Done done, bool may_log_in = true);
-  void DoubtToken(Instant posted_at, std::shared_ptr<const bool> has_ended);
+  void DoubtToken(std::function<bool()> is_stuck, Duration after, bool was_overtaken);
 
   const std::string url_;
   EtcdLogin& login_;

@@ -60,7 +60,8 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
     return Exit::kDone;
   }
   if (switched) fmt::print("Node {} is now the primary.\n", config.mate().name);
-  cost.ok() ? fmt::print("Node {} may be stopped. Expect no stall longer than {}.\n", self.name, TimeText(*cost))
+  const std::string stall = cost.ok() && *cost > 0s ? " Expect no stall longer than " + TimeText(*cost) + "." : "";
+  cost.ok() ? fmt::print("Node {} may be stopped.{}\n", self.name, stall)
             : fmt::print("Forced. Stopping {} is not safe: {}.\n", self.name, risk);
   return Exit::kDone;
 }

@@ -56,6 +56,10 @@ def test_status_promises_no_short_stall_once_there_is_no_standby(make_site):
     assert "if lost" not in site.a.text("status")
 
 
+def test_drain_names_no_stall_if_no_peer_would_have_one(site):
+    assert site.b.text("drain").strip() == "Node b may be stopped."
+
+
 def test_either_machine_tells_which_associations_are_exposed_and_the_remedy(make_site):
     site = make_site(settings=TUNED_LISTENER)
     site.start()

@@ -96,7 +96,7 @@ void EtcdCluster::TryNext(const std::shared_ptr<Call>& call) {
   const size_t member = (call->first + call->started++) % members_.size();
   const bool asked_majority = call->started > members_.size() / 2;
   const Duration timeout = asked_majority ? kTimeoutWithMajority : call->timeout;
-  loop_.After(std::max(timeout, 2 * UsualWait()), [this, call] { TryNext(call); });
+  loop_.After(std::max(timeout, 2 * std::ranges::min(latest_waits_)), [this, call] { TryNext(call); });
   call->attempt(members_[member],
                 [this, call, member](absl::StatusOr<Json> result) { OnAttemptEnded(call, member, std::move(result)); });
 }
@@ -112,12 +112,7 @@ void EtcdCluster::OnAttemptEnded(const std::shared_ptr<Call>& call, size_t membe
   End(*call, std::move(result));
 }
 
-Duration EtcdCluster::UsualWait() const { return std::ranges::min(latest_waits_); }
-
-bool EtcdCluster::IsBusy() const {
-  return UsualWait() > std::max(kPromptAnswer, least_timeout_) ||
-         std::ranges::all_of(members_, &EtcdMember::is_polling);
-}
+bool EtcdCluster::AreAllPolling() const { return std::ranges::all_of(members_, &EtcdMember::is_polling); }
 
 void EtcdCluster::KeepWarm(std::string read) {
   loop_.After(0s, [this, read] {

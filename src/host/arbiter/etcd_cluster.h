@@ -27,14 +27,12 @@ class EtcdCluster {
   void Ask(Duration timeout, Attempt attempt, EtcdMember::Done done);
   // Soon after the first answer, sends every member `read` now and then, which keeps connections and the token alive.
   void KeepWarm(std::string read);
-  // The others are no better than a member that is busy with a read: all are, or all are slow. Only within an attempt.
-  bool IsBusy() const;
+  bool AreAllPolling() const;  // only within an attempt
 
  private:
   struct Call;
 
   void End(Call& call, absl::StatusOr<nlohmann::json> result);
-  Duration UsualWait() const;
   void TryNext(const std::shared_ptr<Call>& call);
   void OnAttemptEnded(const std::shared_ptr<Call>& call, size_t member, absl::StatusOr<nlohmann::json> result);
   void Warm(EtcdMember& member, const std::string& read);

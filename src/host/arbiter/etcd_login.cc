@@ -13,6 +13,8 @@
 namespace hitless::host::arbiter {
 namespace {
 
+// A member that answers within this is checking few passwords, if any.
+constexpr Duration kPromptAnswer = 100ms;
 // A member is slow in proportion to the logins that it has in hand, and so, roughly, to those that are yet to come.
 constexpr int kSpreadPerSlowness = 40;
 constexpr Duration kLongestSpread = 20s;

@@ -11,9 +11,6 @@
 
 namespace hitless::host::arbiter {
 
-// A member that answers within this is checking few passwords, if any.
-inline constexpr Duration kPromptAnswer = 100ms;
-
 // The token that all of a client's requests share, since one member honours what another gave.
 //
 // A login costs etcd as much as fifty requests, and whatever voids one token voids those of the whole fleet. etcd also

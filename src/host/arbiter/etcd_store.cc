@@ -95,10 +95,9 @@ class EtcdStore : public Store {
   }
 
   void Read(Done done) override {
-    // A member that is busy with a read may be dead, so it is passed over, unless the whole cluster is busy.
+    // A member that is busy with a read may be dead, so it is passed over, unless all are.
     const auto poll = [this](EtcdMember& member, EtcdMember::Done ended) {
-      member.is_polling() && cluster_.IsBusy() ? member.PollNext(std::move(ended))
-                                               : member.Poll(read_, std::move(ended));
+      cluster_.AreAllPolling() ? member.PollNext(std::move(ended)) : member.Poll(read_, std::move(ended));
     };
     cluster_.Ask(kReadTimeout, poll, Conclude(std::move(done)));
   }

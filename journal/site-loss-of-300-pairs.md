@@ -115,6 +115,9 @@ Seconds until all are protected, with 100 pairs and all of etcd on one core, whi
 | --- | --- | --- | --- |
 | 0e21953c | 30 | 35 | none in 50 |
 | the second and third mends | 10 | 30 | none in 60 |
-| all three | 10 | 40, and 97 pairs in 25 | 25 |
+| all three, with that first form | 10 | 40, and 97 pairs in 25 | 25 |
+| **all three** | 5 | 25 | 61 |
+| and a read waits for a busy member of a slow cluster, where it passed on to the next (5388af6f; two runs) | 10, 5 | 45, 25 | 61, 50 |
 
+The last gained nothing, and is gone. At that load etcd is 55% busy at rest, so little is left for a herd.
 With 50 pairs 0e21953c needed 5, 15 and 15 s, and with 100 pairs on three cores 5, 10 and 17 s. With 80 pairs on one core it did not recover from the return, but its gateways were short of cores too.

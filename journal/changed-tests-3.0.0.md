@@ -223,3 +223,7 @@ A model that had written none of these read their diffs. It ran no mutant for th
 ## The arbiter's client
 
 `Etcd.MemberThatNeedsLonger*` allowed five tries against a member that was stopped for 2.5 s. It now allows one, against 6 s, which is stricter.
+
+## The fresh machines
+
+`tests/fresh/follow_documents.py` takes each capability from the gateway in turn, and demands that it then lacks something. It also demanded that the unit start, which it no longer does without `CAP_NET_ADMIN` or `CAP_NET_RAW`. A refusal to start now counts as the lack of a role.

@@ -7,7 +7,8 @@
 namespace hitless::host {
 namespace {
 
-constexpr int kLateAfterIntervals = 2;
+// A punctual loop has just sent its second heartbeat by then. At two intervals a thread would wake for every one.
+Duration LateAfter(Duration heartbeat_interval) { return 2 * heartbeat_interval + heartbeat_interval / 8; }
 
 // Two of the cores that we may use, if there are two. They start from wherever the scheduler has put us, so that the
 // gateways of one machine spread out, and lie a quarter of the way round, where a sibling thread of the core seldom is.
@@ -36,7 +37,7 @@ BackupHeartbeats::BackupHeartbeats(std::span<const std::unique_ptr<HeartbeatSock
                                    Duration heartbeat_interval, int loop_priority) {
   if (sockets.empty()) return;
   const auto keep_watch = [sockets, heartbeat_interval](Instant now) {
-    const Instant late_at = sockets.back()->sent_at() + kLateAfterIntervals * heartbeat_interval;
+    const Instant late_at = sockets.back()->sent_at() + LateAfter(heartbeat_interval);
     if (now < late_at) return late_at;
     for (const auto& socket : sockets) socket->Repeat();
     return now + heartbeat_interval;

@@ -63,14 +63,17 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   const auto index = Index(network);
   if (heartbeat.sequence == sequences_[index]) repeated_at_[index] = watch_.awake();
   if (heartbeat.sequence <= sequences_[index]) return true;
-  said_nothing_new_ = answers_us && Hears(network) && said == node_status();
+  said_nothing_new_ = answers_us && Hears(network);
   sequences_[index] = heartbeat.sequence;
   if (answers_us) heard_at_[index] = watch_.awake();
 
   if (heartbeat.sequence <= latest_.sequence) return true;
   NoteOwnPause();
   if (said.stuck && !node_status().stuck) plea_counts_at_ = woke_at_ + kOrdinaryLateness;
-  latest_ = heartbeat;
+  NodeStatus former = std::exchange(latest_, heartbeat).node_status;
+  former.samples = said.samples;
+  former.fitness.answers = said.fitness.answers;
+  said_nothing_new_ &= said == former;
   Echo(heartbeat.sent);
   if (answers_us) Believe(heartbeat);
   return true;

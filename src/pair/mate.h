@@ -43,7 +43,8 @@ class Mate {
   Duration since_round_trip() const { return watch_.AwakeSince(round_trip_at_); }
   // For how long it has been saying that it hears us on no network.
   Duration deaf_for() const { return deaf_since_ ? watch_.AwakeSince(*deaf_since_) : 0s; }
-  bool said_nothing_new() const { return said_nothing_new_; }  // in the last heartbeat, but that it lives
+  // In the last heartbeat, but that it lives and how its probes have fared.
+  bool said_nothing_new() const { return said_nothing_new_; }
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
   // The latest level that it knows, as it last said.
   FormatLevel format() const;

@@ -70,6 +70,21 @@ TEST_F(Urgent, HeartbeatNeedsATurnIfItSaysSomethingNew) {
   EXPECT_GT(pair.heartbeats_with_news, 0);
 }
 
+TEST_F(Urgent, HeartbeatNeedsNoTurnForTheOutcomesOfProbes) {
+  uint32_t probes = 0;
+  pair.on_heartbeat = [&](Bytes& bytes) {
+    ByteView rest = bytes;
+    pair::Heartbeat heartbeat = *DecodeRecordAs<pair::Heartbeat>(*TakeRecord(rest));
+    heartbeat.node_status.samples.count = heartbeat.node_status.fitness.answers = ++probes;
+    bytes.clear();
+    AppendRecord(bytes, heartbeat);
+  };
+  pair.heartbeats_with_news = 0;
+  Idle(20ms);
+  EXPECT_GT(probes, 0);
+  EXPECT_EQ(pair.heartbeats_with_news, 0);
+}
+
 TEST_F(Urgent, HeartbeatNeedsATurnIfTheLeaseRunsLow) {
   pair.carries_heartbeats = [](pair::Network) { return false; };
   Idle(8ms);

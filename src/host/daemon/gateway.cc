@@ -15,6 +15,7 @@ constexpr int kMaxHeartbeatRounds = 3;
 // Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
 constexpr Duration kInputPerTurn = 2000us;
 constexpr Duration kSpareTimeWithoutRounds = 300us;
+constexpr Duration kPingsGather = 500us;
 
 constexpr Duration kHelperPoll = 1ms;
 constexpr Duration kSocketRetry = 5s;
@@ -144,6 +145,8 @@ void Gateway::Wait(Instant due) {
     if (loop_.Wait(pool_.Help() ? kLongAgo : next_round_at_, Urgency::kControl)) return;
   }
   gathers_ = false;
+  if (std::exchange(awaits_more_pings_, false) && loop_.Wait(std::min(due, Now() + kPingsGather), Urgency::kControl))
+    return;
   loop_.Wait(due, heed());
 }
 
@@ -154,14 +157,23 @@ void Gateway::TakeInput(Instant now) {
     Turn();
     gathers_ = false;
   };
-  if (loop_.Dispatch(std::min(kInputPerTurn, config_.node.pair.suspect_after / 6), release))
-    next_round_at_ = now + node_.pace().gather;
+  if (!loop_.Dispatch(std::min(kInputPerTurn, config_.node.pair.suspect_after / 6), release)) return;
+  // Idle workers ping together, since they answer the same Role.
+  awaits_more_pings_ = now < next_round_at_ + kPingsGather && !IsNodeDue();
+  next_round_at_ = now + node_.pace().gather;
+}
+
+// A turn after a sleep runs cold code, and takes several times as long as reading a sign of life.
+bool Gateway::IsNodeDue() {
+  if (loop_.PollNews() || node_.pace().gather > 0s) node_due_ = kLongAgo;
+  return Now() >= node_due_;
 }
 
 Instant Gateway::Turn() {
-  if (heed() == Urgency::kLoad) peers_.PollHeartbeats();
-  const Instant now = turn_began_at_ = HearMateUntilNow();
-  Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : RunNode(now);
+  const bool is_due = IsNodeDue();
+  if (is_due && heed() == Urgency::kLoad) peers_.PollHeartbeats();
+  const Instant now = turn_began_at_ = is_due ? HearMateUntilNow() : Now();
+  Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : is_due ? RunNode(now) : node_due_;
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
   deadline = std::min(deadline, connections_.Flush(Party::kMate));
@@ -175,12 +187,8 @@ void Gateway::Note(node::Node::Input input) {
   input == node::Node::Input::kRoutine ? loop_.NoteRoutine() : void(node_due_ = kLongAgo);
 }
 
-// A turn after a sleep runs cold code, and takes several times as long as reading a sign of life.
 Instant Gateway::RunNode(Instant now) {
   if (node_.may_exit()) return now;
-  const bool has_polled_packets = std::exchange(packets_seen_, peers_.packets_received()) != peers_.packets_received();
-  const bool is_idle = node_.pace().gather == 0s && !has_polled_packets;
-  if (!loop_.PollNews() && is_idle && now < node_due_) return node_due_;
   FollowHost(now);
   RepeatRouteTrials(now);
   peers_.WatchBacklog(now);

@@ -60,6 +60,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant HearMateUntilNow();
   bool WaitsForHungHelper(Instant now);
   void Note(node::Node::Input input);
+  bool IsNodeDue();
   Instant RunNode(Instant now);
   flow::HostLoad MeasureLoad(Instant now);
   size_t MeasureWaste(Instant now);
@@ -148,9 +149,9 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant waste_measured_at_ = kLongAgo;
   Instant turn_began_at_ = kLongAgo;
   Instant node_due_ = kLongAgo;
-  uint64_t packets_seen_ = 0;  // by the node's last turn
   Instant next_round_at_ = kLongAgo;
   bool gathers_ = false;  // The load is left for the next round.
+  bool awaits_more_pings_ = false;
   Instant heard_until_ = kLongAgo;
   bool helper_hangs_ = false;
   Instant hang_found_at_;

@@ -41,6 +41,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [standby-fork](standby-fork.md): Snapshots in shards, and the standby's forks.
 - [gathering-syncs](gathering-syncs.md): Small batches share a sync.
 - [takeover-at-the-peak](takeover-at-the-peak.md): A takeover and a rejoin at the highest load.
+- [cold-wal](cold-wal.md): What the peak's p99 consists of: a cold WAL, and a linger that adds to it.
 - [shard-by-tag](shard-by-tag.md): A packet's tag names its shard.
 - [sctp-work-per-message](sctp-work-per-message.md): What a shard no longer waits for.
 - [work-for-each-message](work-for-each-message.md): Stores to cold lines, the loop's own work, and rules of the pool that lost.

@@ -128,6 +128,9 @@ void Wal::PaceSnapshot() {
   const Duration slow = context_.config.pair.slow_wal, sync = pacer.least_delay();
   const bool is_all_that_is_awaited = (must_fill_first() && relief_.is_needed()) || is_saving_;
   const Duration beside_live_writes = sync + (is_whole() ? 0s : std::min(sync, slow / 20));
+  // No file is recycled until the snapshot has ended, and new files are slow to sync. So a snapshot that the log has
+  // outgrown would yield to a queue of its own making (journal/cold-wal.md).
+  pacer.SetGuaranteed(is_whole() && segment_size_ > snapshot_size() + context_.config.wal_slack / 2);
   pacer.Tolerate(is_all_that_is_awaited ? sync + slow / 4 : beside_live_writes);
 }
 

@@ -238,6 +238,28 @@ TEST_F(SnapshotOnASlowDisk, ThatAFailureWouldHaveToWaitForIsAFlaw) {
   EXPECT_FALSE(pair.node(Side::kA).status().verdict.Fails(Side::kB, pair::Check::kDisk));
 }
 
+// The pair holds 3 MB, and checkpoints take half of what the disks can write. So every batch meets a queue.
+TEST_F(WalOnDisk, SnapshotThatTheLogHasOutgrownEndsAlthoughTheDiskIsBusy) {
+  pair.wal_always = true;
+  pair.wal_slack = kMiB;
+  pair.configure_sctp = [](sctp::Config& config) { config.listeners.front().group.receive_window = 64 * kMiB; };
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  pair.Bid(Side::kA, {1}, kKiB);
+  for (int turn = 0; turn < 50; ++turn, pair.RunFor(8ms))
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 60'000));
+  pair.tick = 1ms;
+  uint64_t requests = 0;
+  size_t longest = 0;
+  for (int turn = 0; turn < 2000; ++turn, pair.RunFor(1ms)) {
+    pair.group_sync_takes = [turn](size_t bytes) { return (turn < 10 ? 1ms : 10ms + turn * 5us) + 10ns * bytes; };
+    pair.BeforeNextTurn(Side::kA, mailbox::frame::Commit{.first = {++requests}, .checkpoint = Bytes(50'000)});
+    for (const Side side : kSides) longest = std::max(longest, pair.wal(side).rbegin()->second.size());
+  }
+  EXPECT_GT(longest, 7 * kMiB);
+  EXPECT_LT(longest, 24 * kMiB);
+}
+
 class DiskOfAStandby : public WalOnDisk {
  protected:
   void Form() {

@@ -63,7 +63,7 @@ std::vector<Inbox::Entry> Inbox::TakeBackLost(const Lineage& lineage, Condition 
   std::vector<Entry> taken = TakeBack([&](const Entry& entry) { return IsLost(lineage, entry) && condition(entry); });
   for (Returns& returns : returns_) {
     const auto later = std::ranges::upper_bound(entries_, returns.last, {}, &Entry::place);
-    if (later != entries_.begin()) returns.last = std::prev(later)->place;
+    returns.last = later != entries_.begin() ? std::prev(later)->place : std::min(returns.last, taken_);
   }
   last_own_ = returns_.back().last;
   return taken;
@@ -207,7 +207,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
 
 bool Inbox::has_entry() const {
   if (entries_.empty()) return false;
-  return entries_.front().own ? !lost_held_ || losses_waiting_ == 0 : !held_;
+  return entries_.front().own ? !lost_held_ : !held_;
 }
 
 bool Inbox::has_uncommitted_message() const {

@@ -85,7 +85,7 @@ class LastCopies::Finding {
 
 void LastCopies::OnLoss(bool was_confirmed) {
   if (!was_confirmed) return Doubt();
-  if (inbox_.losses_waiting() == 0) sure_since_ = silences_.count();
+  if (WaitingLosses() == losses_.end()) sure_since_ = silences_.count();
 }
 
 void LastCopies::AddShared(const Lineage& lineage, mailbox::InstanceId instance, std::vector<Inbox::Entry> notices) {
@@ -104,7 +104,7 @@ void LastCopies::Doubt() {
 }
 
 void LastCopies::HoldWhatIsInDoubt() {
-  inbox_.HoldLosses(!IsSure(sure_since_));
+  inbox_.HoldLosses(!IsSure(sure_since_) && WaitingLosses() != losses_.end());
   if (!inbox_.in_doubt().empty() && !IsSure(aside_sure_since_)) TakeBackNotices();
 }
 
@@ -118,6 +118,13 @@ void LastCopies::TakeBackNotices() {
     taken.back().entries.push_back(std::move(notice));
   }
   batches_.insert(batches_.begin(), std::move_iterator(taken.begin()), std::move_iterator(taken.end()));
+}
+
+std::deque<LostOwnership>::const_iterator LastCopies::WaitingLosses() const {
+  const auto first = losses_.cend() - static_cast<ptrdiff_t>(inbox_.losses_waiting());
+  const bool has_notices_before = first != losses_.begin() && inbox_.has_own_waiting() &&
+                                  inbox_.HasLost(first[-1].lineage, [](const Inbox::Entry&) { return true; });
+  return has_notices_before ? first - 1 : first;
 }
 
 std::vector<Lineage> LastCopies::InDoubt() const {

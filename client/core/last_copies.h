@@ -24,6 +24,7 @@ class LastCopies {
     std::vector<Inbox::Entry> entries;
     bool is_shared = false;
     Introductions::All associations;
+    bool was_announced = false;  // of a spool
 
     std::deque<mailbox::SpoolBlock> Blocks() const;  // of a spool
   };
@@ -60,11 +61,12 @@ class LastCopies {
   class Finding;
 
   bool IsSure(std::optional<uint64_t> since) const { return since && silences_.AreNoneSince(*since); }
-  bool DoubtsLosses() const { return inbox_.losses_waiting() > 0 && (has_hung_ || !IsSure(sure_since_)); }
+  bool DoubtsLosses() const { return (has_hung_ || !IsSure(sure_since_)) && WaitingLosses() != losses_.end(); }
   void Doubt();
   void TakeBackNotices();
   void Filter(const Spool& spool, const frame::Kept& answer);
-  auto WaitingLosses() const { return losses_.cend() - static_cast<ptrdiff_t>(inbox_.losses_waiting()); }
+  // The first of those whose Lost, or a notice behind that, is still in the inbox.
+  std::deque<LostOwnership>::const_iterator WaitingLosses() const;
   std::vector<Lineage> InDoubt() const;
   Finding Find(const frame::Kept& answer, const Lineage& lineage, mailbox::InstanceId instance);
   // Returns false if it must wait for a later answer.

@@ -204,6 +204,20 @@ TEST_F(SilentOwner, GetsTheLastCopiesAsASpoolIfTheSealLacksThem) {
   EXPECT_THAT(owner.Drain(), IsEmpty());
 }
 
+TEST_F(SilentOwner, IsToldThatThisSpoolIsLateIfItBeginsAgain) {
+  WakeWithoutTheOldPrimary();
+  EndTheWait();
+  owner.Drain();
+  Run();
+  ASSERT_THAT(owner.Drain(), ElementsAre("spooled 'state'"));
+  ASSERT_THAT(Read(), ElementsAre("up 1", "one"));
+  BeginThird();
+  Run(600ms);
+  owner.Drain();
+  Run(600ms);
+  EXPECT_THAT(owner.Drain(), ElementsAre("spooled 'state' late"));
+}
+
 TEST_F(SilentOwner, IsToldOfThatSpoolOnlyAfterResumed) {
   WakeWithoutTheOldPrimary();
   ASSERT_THAT(owner.Receive(2), ElementsAre("lost", StartsWith("down")));
@@ -344,6 +358,24 @@ TEST_F(SilentOwner, DoesNotGetASendBackThatItsTwinHasReleasedFromTheSpool) {
   Wake();
   Run(300ms);
   EXPECT_THAT(owner.Drain(), ElementsAre("lost", "down 1 inbound? sends?"));
+}
+
+TEST_F(SilentOwner, DoubtsTheNoticesBehindALostThatItHasTaken) {
+  const Bytes wal = a().replica->log;
+  ColdStart();
+  Run();
+  ASSERT_THAT(owner.Receive(1), ElementsAre("one"));
+  ASSERT_THAT(owner.Receive(1), ElementsAre("lost"));
+  owner.silent = true;
+  application = &StartOwner({.auto_commit = false});
+  SpoolOnPrimary(wal, /*exact=*/false);
+  Run(2s);
+  application->Drain();
+  ASSERT_THAT(Read(), Contains("unknown accepted"));
+  Release();
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run(300ms);
+  EXPECT_THAT(owner.Drain(), ElementsAre("down 1 inbound? sends?"));
 }
 
 TEST_F(OwnerWhoseTwinHasTakenOver, IsNotToldOfAnOwnershipThatItHadNotTaken) {

@@ -198,7 +198,7 @@ TEST_P(LastCopiesHistory, EachIsKeptExactlyOnce) {
   if (HasFailure()) ADD_FAILURE() << history;
 }
 
-INSTANTIATE_TEST_SUITE_P(OnceFailed, LastCopiesHistory, ::testing::Values(1700));
+INSTANTIATE_TEST_SUITE_P(OnceFailed, LastCopiesHistory, ::testing::Values(1700, 7020, 9399, 11560));
 INSTANTIATE_TEST_SUITE_P(Seeds, LastCopiesHistory, ::testing::Range<uint64_t>(0, 300));
 
 }  // namespace

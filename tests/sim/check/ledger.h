@@ -66,7 +66,7 @@ class Ledger : public Witness {
   void OnLastWordCommitted(uint32_t letter) { entries_[letter].committed = true; }
   void OnWrittenOff(TransactionNumber number);
   // One of those that follow Lost, which no commit covers.
-  void OnLibraryNotice(const client::Event& event);
+  void OnLibraryNotice(Process process, const client::Event& event);
 
   // That process has a notice which no commit will cover. If it is the writer, its library owes it no other.
   void OnNoticeInHand(Process process, uint32_t letter) {
@@ -142,6 +142,7 @@ class Ledger : public Witness {
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
     bool committed = false;            // in a real transaction: the message if inbound, its failure notice if outbound
     bool failed_by_library = false;
+    std::optional<Process> only_flagged_in;  // the one library that has given its notice, if that was flagged
     bool in_writers_hand = false;
     bool dropped_unsent = false;
     Consumption consumed_in;  // as a message, or as a failure notice

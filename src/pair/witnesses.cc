@@ -16,7 +16,8 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   const Instant asked_since = testimony.can_probe ? called_at_ : first_called_at_.value_or(called_at_);
   if (testimony.peers_proven_at >= asked_since) awaits_peers_ = false;
   if (doubt_ == Doubt::kNone) ForgetCallsIfInTouch();
-  if (testimony.application_proven_at >= called_at_) awaits_application_ = false;
+  // A busy primary stops reading requests once its log to a dead standby is full, and so would never see the answer.
+  if (testimony.application_proven_at >= called_at_ || !testimony.reads_applications) awaits_application_ = false;
   holds_address_ = testimony.holds_address;
   if (!accusing) return accusing_since_.reset();
   if (!accusing_since_) {

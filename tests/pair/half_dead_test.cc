@@ -120,6 +120,16 @@ TEST_F(Pair, NodeThatHasJustLostItsApplicationGoesAfterOneThatMissedAPeersAnswer
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
+TEST_F(Pair, PrimaryDoesNotWaitForAnAnswerThatItHasStoppedReading) {
+  a_->application_answers_until = world_.now;
+  b_->running = false;
+  Run(2 * a_->config.suspect_after);
+  ASSERT_TRUE(AWaitsForB());
+  a_->reads_applications = false;
+  Run(a_->config.suspect_after);
+  EXPECT_FALSE(AWaitsForB());
+}
+
 TEST_F(Pair, NodeThatNeverHadAnApplicationGoesBeforeOneWithoutPeers) {
   a_->peers_answer = false;
   b_->peers_answer = true;

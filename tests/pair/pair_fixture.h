@@ -61,6 +61,7 @@ struct Machine {
   bool answers_take_time = false;  // that round trip
   bool knows_no_peer = false;
   std::optional<Instant> application_answers_until;
+  bool reads_applications = true;
   std::optional<Instant> probes_until;  // after that it has no lease, or no address
   bool disk_full = false;
   Duration disk_delay{};
@@ -135,7 +136,7 @@ class Pair : public testing::Test {
     if (self.answers_take_time && *self.peers_answer) progress.testimony.peers_proven_at -= self.peers_round_trip;
     progress.testimony.knows_no_peer = self.knows_no_peer;
     if (self.application_answers_until) {
-      progress.testimony.reads_applications = true;
+      progress.testimony.reads_applications = self.reads_applications;
       progress.testimony.application_proven_at = std::min(world_.now, *self.application_answers_until);
     }
     progress.linked = progress.follower.has_value();

@@ -34,6 +34,7 @@ constexpr double kMissingLossesToHurry = 5;
 constexpr Duration kPauseInHurry = 8ms;
 constexpr Duration kHurryCausesLossFor = 500ms;
 constexpr Duration kQuickPause = 4ms;
+constexpr double kManyRetransmissions = kShortestWindow / kQuickPause;  // more than there would be quick probes
 
 }  // namespace
 
@@ -44,6 +45,7 @@ void LossComparison::Note(Side side, const pair::LossCounts& counts) {
   const uint32_t answered = counts.answered - before.answered, lost = counts.scattered - before.scattered;
   if (answered > 0) answered_at_ = watch_.awake();
   if (lost > 0 || counts.retransmissions != before.retransmissions) hinted_at_ = watch_.awake();
+  retransmissions_ += static_cast<uint8_t>(counts.retransmissions - before.retransmissions);
   if (lost > 0 && Hurries(machine)) machine.lost_in_hurry_at = watch_.awake();
   if (lost > 0) machine.may_hurry = watch_.AwakeSince(machine.lost_in_hurry_at) > kHurryCausesLossFor;
   machine.answers = lost > 0 ? 0 : machine.answers + answered;
@@ -84,6 +86,7 @@ bool LossComparison::IsMending(const Machine& machine) const {
 
 void LossComparison::Step() {
   const Duration passed = std::min(watch_.AwakeSince(std::exchange(stepped_at_, watch_.awake())), kShortestWindow);
+  retransmissions_ *= 1 - Milliseconds(passed) / Milliseconds(kShortestWindow);
   for (Machine& machine : machines_) {
     machine.is_cut_by_size &= machine.answers < kAnswersAfterCut && IsMending(machine);
     double fading = Milliseconds(passed) / Milliseconds(kShortestWindow);
@@ -141,7 +144,8 @@ bool LossComparison::PollProbe(bool is_blamed) {
 }
 
 // Quick probes could exceed a rate limit, and so cause the loss that they find. So they begin only when one machine has
-// lost several gentle ones within a second, which neither a limit nor a chance loss brings about.
+// lost several gentle ones within a second, which neither a limit nor a chance loss brings about. One is enough if the
+// traffic already loses more packets than they would add.
 Duration LossComparison::PauseBetweenProbes() const {
   Duration pause = watch_.AwakeSince(hinted_at_) < 1s ? kGentlePause : kRoutinePause;
   for (const Machine& machine : machines_) {
@@ -150,7 +154,10 @@ Duration LossComparison::PauseBetweenProbes() const {
     if (IsMending(machine) && machine.cut_at < stepped_at_) pause = std::min(pause, kGentlePause);
     const Window& lately = machine.windows[kLastSecond];
     const double suspect_rate = machine.loss == Loss::kNone ? kHeavyRate / 4 : kHeavyRate;
-    if (lately.lost >= kSeveral && lately.rate() >= suspect_rate && !is_wary()) pause = kQuickPause;
+    const bool is_suspect =
+        (lately.lost >= kSeveral && lately.rate() >= suspect_rate) ||
+        (retransmissions_ >= kManyRetransmissions && machine.loss == Loss::kNone && lately.rate() >= suspect_rate / 2);
+    if (is_suspect && !is_wary()) pause = kQuickPause;
   }
   return pause;
 }

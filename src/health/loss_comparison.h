@@ -89,6 +89,7 @@ class LossComparison {
   AwakeTime answered_at_ = kLongAgoAwake;  // to either machine
   AwakeTime hinted_at_ = kLongAgoAwake;    // when either last lost a probe, or had a retransmission
   AwakeTime both_lost_at_ = kLongAgoAwake;
+  double retransmissions_ = 0;  // in the traffic, over the shortest window
 };
 
 }  // namespace hitless::health

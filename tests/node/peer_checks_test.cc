@@ -169,6 +169,22 @@ TEST_F(LossyPort, IsSeldomBlamedLate) {
   EXPECT_LE(late, 10);
 }
 
+// At the rated load such a port loses 12,000 messages a second. Here a twelfth of those show, after a fifth of a
+// second.
+TEST_F(LossyPort, UnderLoadIsBlamedInTimeThoughTheFirstProbesAreLucky) {
+  Form(1);
+  site_->is_answered = [count = 0](const Probe& probe) mutable {
+    if (probe.from == Side::kA || !probe.is_full_size) return true;
+    return ++count <= 24 ? count != 8 : count % 5 >= 2;
+  };
+  site_->Retransmit();
+  site_->Run(200ms);
+  site_->on_tick = [this] {
+    for (Duration passed{}; passed < site_->pair.tick; passed += 2ms) site_->Retransmit();
+  };
+  EXPECT_TRUE(site_->Ever(Fails(Side::kB, Check::kLoss), 800ms));
+}
+
 // journal/bug-trials-of-a-bad-port.md
 // Fails with: is blamed late
 TEST_F(LossyPort, KnownBugIsNeverConvictedLate) {

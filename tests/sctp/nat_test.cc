@@ -204,12 +204,12 @@ TEST_F(NatWithStaleTags, KnownBugQuietSecondPathIsKeptOpen) {
   EXPECT_FALSE(peer.Take(kHeartbeat).empty()) << "the NAT forgets the path";
 }
 
-// Fails with: the close waits for our timeout
-TEST_F(NatWithStaleTags, KnownBugDataFollowsARepeatedShutdownToThePathOfTheHandshake) {
+TEST_F(NatWithStaleTags, DataFollowsARepeatedShutdownToThePathOfTheHandshake) {
   Send(1);
   ASSERT_EQ(Next(kData).route.local, kSideB);
   for (int repeats = 0; repeats < 2; ++repeats, gateway.Advance(40ms)) peer.Send(peer.Shutdown(0));
-  EXPECT_FALSE(peer.Take(kData).empty()) << "the close waits for our timeout";
+  ASSERT_FALSE(peer.Take(kData).empty()) << "the close waits for our timeout";
+  EXPECT_EQ(peer.LastPacketWith(kData).route.local, kSideA);
 }
 
 TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {

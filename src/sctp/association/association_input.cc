@@ -112,9 +112,12 @@ Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
 Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
   const auto shutdown = wire::Shutdown::Parse(chunk);
   if (!shutdown) return DropMalformed(reading);
+  const bool is_repeat = tcb_.state == State::kShutdownReceived && !reading.incoming.replayed();
+  const Tsn acknowledged = tcb_.outbound.position().acknowledged;
   closer_.OnShutdown();
   sender_.OnPeerShutdown();
   if (Outcome outcome = sender_.OnCumulativeAck(shutdown->cumulative)) return outcome;
+  if (is_repeat && tcb_.outbound.position().acknowledged == acknowledged) sender_.OnPeerShutdownStalled();
   FollowClosingPeer(reading);
   return std::nullopt;
 }

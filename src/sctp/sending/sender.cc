@@ -256,6 +256,19 @@ void Sender::OnPeerShutdown() {
   position_unknown_ = false;
 }
 
+// A closing peer answers each DATA at once, so what is in flight is lost. A NAT may do that to every packet but the
+// heartbeats, on any path but that of the handshake.
+void Sender::OnPeerShutdownStalled() {
+  for (size_t index = 0; index < paths_.destinations().size(); ++index) {
+    if (outstanding_.flight(index) == 0) continue;
+    Path& path = paths_.DataPathTo(index);
+    paths_.CountOtherLosses(path, Path::kMostOtherLosses);
+    if (!path.may_pass_only_heartbeats() || &path == &paths_.Best()) continue;
+    outstanding_.MarkLost(index);
+    paths_.destinations()[index].retransmit_at = kNever;
+  }
+}
+
 bool Sender::PeerMayWriteToDeadAddress() const {
   return std::ranges::any_of(paths_.all(), [&](const Path& path) {
     const bool was_used = path.side && tcb_.steering.HasReached(*path.side);

@@ -23,6 +23,8 @@ class Sender {
   // An acknowledgement that says nothing of gaps or the window: a SHUTDOWN, or a SACK too old to be believed in them.
   Outcome OnCumulativeAck(wire::Tsn cumulative);
   void OnPeerShutdown();
+  // It has repeated its SHUTDOWN and acknowledged nothing more. It may abort before our timer runs out.
+  void OnPeerShutdownStalled();
 
   void ExpireTimers();
   // Returns whether it stopped only to give other associations their turn.

@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580021;
+inline constexpr uint32_t kChannelVersion = 0x48580022;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -172,7 +172,15 @@ class Backlog {
   std::atomic<uint64_t> word_;
 };
 
+constexpr uint32_t BitOfEvent(size_t type) { return 1U << (type - SCTP_SN_TYPE_BASE); }
+// The sidecar logs a subscription to these.
+inline constexpr uint32_t kEventsThatNeverCome =
+    BitOfEvent(SCTP_SENDER_DRY_EVENT) | BitOfEvent(SCTP_REMOTE_ERROR) | BitOfEvent(SCTP_ADAPTATION_INDICATION);
+inline constexpr uint16_t kDefaultSendFlags =
+    SCTP_UNORDERED | SCTP_ADDR_OVER | SCTP_ABORT | SCTP_EOF;  // that are valid
+
 struct SocketSlot {
+  bool Wants(size_t event) const { return (events & BitOfEvent(event)) != 0; }
   // For SO_ERROR. A program takes an error there for that of its connect, and would close the socket unread.
   int TakeError() { return awaits_first_receive ? 0 : error.exchange(0); }
 
@@ -188,7 +196,7 @@ struct SocketSlot {
   std::atomic<bool> full;          // no write may begin until the gateway has room
   std::atomic<bool> unfragmented;  // SCTP_DISABLE_FRAGMENTS
   std::atomic<sctp_assoc_t> only;  // the association of a socket that is not one-to-many
-  std::atomic<bool> wants_sndrcv;
+  std::atomic<uint32_t> events;    // that it has subscribed to, by BitOfEvent. The program may change them itself.
   std::atomic<bool> wants_rcvinfo;
   std::atomic<bool> wants_nxtinfo;
   SocketNames names;

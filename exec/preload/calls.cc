@@ -68,6 +68,36 @@ Result PeelOff(const Handle& handle, int name, void* value, socklen_t* size) {
   return peeled;
 }
 
+// A server uses the next three on each association that it accepts, and a successor accepts thousands. So they work on
+// the shared memory, and return false if the sidecar must be asked.
+bool SetEventsHere(const Handle& handle, std::span<const std::byte> wanted) {
+  if (wanted.size() > sizeof(sctp_event_subscribe)) return false;
+  uint32_t on = 0, off = 0;
+  for (size_t i = 0; i < wanted.size(); ++i) (wanted[i] != std::byte{} ? on : off) |= BitOfEvent(SCTP_SN_TYPE_BASE + i);
+  if ((on & kEventsThatNeverCome) != 0) return false;
+  handle.slot().events |= on;
+  handle.slot().events &= ~off;
+  return true;
+}
+
+bool GetSendDefaultsHere(const Handle& handle, void* value, socklen_t* size) {
+  const sctp_assoc_t id = handle.slot().only;
+  if (*size < sizeof(sctp_sndrcvinfo) || !Belongs(handle, id)) return false;
+  std::memcpy(value, &TheCommons().SlotOf(id).defaults, offsetof(sctp_sndrcvinfo, sinfo_assoc_id));
+  *size = sizeof(sctp_sndrcvinfo);
+  return true;
+}
+
+bool SetSendDefaultsHere(const Handle& handle, std::span<const std::byte> value) {
+  const sctp_assoc_t id = handle.slot().only;
+  sctp_sndrcvinfo info;
+  if (value.size() != sizeof info || !Belongs(handle, id)) return false;
+  std::memcpy(&info, value.data(), sizeof info);
+  if ((info.sinfo_flags & ~kDefaultSendFlags) != 0) return false;
+  TheCommons().SlotOf(id).defaults = info;
+  return true;
+}
+
 }  // namespace
 
 void CopyAddress(const SocketAddress& from, void* to, socklen_t* size) {
@@ -146,6 +176,7 @@ Result GetOption(const Handle& handle, int level, int name, void* value, socklen
   if (level == SOL_SCTP && (name == SCTP_SOCKOPT_PEELOFF || name == SCTP_SOCKOPT_PEELOFF_FLAGS)) {
     return PeelOff(handle, name, value, size);
   }
+  if (level == SOL_SCTP && name == SCTP_DEFAULT_SEND_PARAM && GetSendDefaultsHere(handle, value, size)) return 0;
   const std::span room(static_cast<std::byte*>(value), std::min<size_t>(*size, kMaxArgument));
   const Answer answer = Ask(handle, {Call::kGetOption, level, name, room, room});
   if (answer.reply.error == 0) *size = answer.size;
@@ -165,6 +196,8 @@ Result SetOption(const Handle& handle, int level, int name, const void* value, s
     const int change = name == SCTP_SOCKOPT_BINDX_ADD ? SCTP_BINDX_ADD_ADDR : SCTP_BINDX_REM_ADDR;
     return Ask(handle, {.call = Call::kBind, .first = change, .argument = argument}).result();
   }
+  if (level == SOL_SCTP && name == SCTP_EVENTS && SetEventsHere(handle, argument)) return 0;
+  if (level == SOL_SCTP && name == SCTP_DEFAULT_SEND_PARAM && SetSendDefaultsHere(handle, argument)) return 0;
   return Ask(handle, {Call::kSetOption, level, name, argument}).result();
 }
 

@@ -142,6 +142,11 @@ bool Handle::IsHungUp() const {
   return syscall(SYS_ppoll, &watch, 1, &at_once, nullptr, 0) > 0 && (watch.revents & POLLHUP) != 0 && IsCurrent();
 }
 
+bool Belongs(const Handle& handle, sctp_assoc_t id) {
+  const AssociationSlot& slot = TheCommons().SlotOf(id);
+  return id != 0 && slot.id == id && slot.socket == handle.index;
+}
+
 std::optional<Handle> Find(int descriptor) {
   const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
   if (listed == 0) return std::nullopt;

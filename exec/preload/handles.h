@@ -26,8 +26,9 @@ bool HasCommons();
 Commons& TheCommons();  // once there is a Handle
 
 std::optional<Handle> Find(int descriptor);
+bool Belongs(const Handle& handle, sctp_assoc_t id);
 bool HasOnlyErrorLeft(int descriptor);  // It is a socket of ours that has failed, with nothing more to read.
-bool HasSocket(bool inheritable);  // any at all, or any that outlasts an exec
+bool HasSocket(bool inheritable);       // any at all, or any that outlasts an exec
 void NoteCopy(int from, int to);
 // For a descriptor that was inherited, or came from another process.
 void NoteIfOurs(int descriptor);

@@ -134,7 +134,7 @@ void Describe(const Handle& handle, const Inbound& header, bool removed, msghdr&
                   sctp_rcvinfo{info.sinfo_stream, info.sinfo_ssn, info.sinfo_flags, info.sinfo_ppid, info.sinfo_tsn,
                                info.sinfo_cumtsn, info.sinfo_context, info.sinfo_assoc_id});
   }
-  if (slot.wants_sndrcv) ancillary.Add(SCTP_SNDRCV, info);
+  if (slot.Wants(SCTP_DATA_IO_EVENT)) ancillary.Add(SCTP_SNDRCV, info);
 }
 
 // Returns -EAGAIN if nothing waits, and -ESHUTDOWN if nothing more will come.

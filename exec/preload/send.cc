@@ -95,11 +95,6 @@ bool ReadDirections(msghdr message, Directions& directions) {
   return !directions.info || (directions.info->sinfo_flags & ~kKnown) == 0;
 }
 
-bool Belongs(const Handle& handle, sctp_assoc_t id) {
-  const AssociationSlot& slot = TheCommons().SlotOf(id);
-  return id != 0 && slot.id == id && slot.socket == handle.index;
-}
-
 // The sidecar says EINPROGRESS while it cannot tell yet whether an address is that of the peer which has listed it.
 // The thread counts as at work while it naps, or the sidecar would take the program to have finished with its reads.
 Answer AskUntilKnown(const Handle& handle, const Question& question) {

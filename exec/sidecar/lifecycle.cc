@@ -506,7 +506,7 @@ void Lifecycle::End(Association& association, const client::Down& down, uint64_t
     const bool is_end_of_file = graceful && !association.shut_down_here;
     const int error = graceful ? 0 : ErrorFor(down.reason);
     socket.slot.early_error = error;
-    const bool wants_failures = socket.options.Wants(SCTP_SEND_FAILED) || socket.options.Wants(SCTP_SEND_FAILED_EVENT);
+    const bool wants_failures = socket.slot.Wants(SCTP_SEND_FAILED) || socket.slot.Wants(SCTP_SEND_FAILED_EVENT);
     // Writes that were on their way come back first, unless there may be no gateway to ask.
     if (wants_failures && !socket.has_no_more && down.reason != client::CloseReason::kGatewayFailed) {
       CatchUp([this, keep, is_end_of_file, error] {

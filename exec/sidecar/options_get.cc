@@ -144,7 +144,7 @@ int GetIds(OptionCall& call) {
 
 int GetEvents(OptionCall& call) {
   std::array<uint8_t, sizeof(sctp_event_subscribe)> events{};
-  for (size_t i = 0; i < events.size(); ++i) events[i] = call.socket.options.events[i] ? 1 : 0;
+  for (size_t i = 0; i < events.size(); ++i) events[i] = call.socket.slot.Wants(SCTP_SN_TYPE_BASE + i) ? 1 : 0;
   return Give(call, events, 1);
 }
 
@@ -220,7 +220,7 @@ std::optional<int> GetDefault(OptionCall& call) {
     case SCTP_EVENT:
       return GiveAbout<sctp_event>(call, [&](sctp_event& event, const Association*) {
         if (event.se_type < SCTP_SN_TYPE_BASE || event.se_type > SCTP_SN_TYPE_MAX) return EINVAL;
-        event.se_on = call.socket.options.Wants(static_cast<sctp_sn_type>(event.se_type)) ? 1 : 0;
+        event.se_on = call.socket.slot.Wants(static_cast<sctp_sn_type>(event.se_type)) ? 1 : 0;
         return 0;
       });
     case SCTP_PRIMARY_ADDR:

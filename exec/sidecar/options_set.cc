@@ -76,7 +76,8 @@ int SetPathParameters(const OptionCall& call, const sctp_paddrparams& parameters
 }
 
 int Subscribe(const OptionCall& call, size_t type, bool wanted) {
-  call.socket.options.events[type - SCTP_SN_TYPE_BASE] = wanted;
+  std::atomic<uint32_t>& events = call.socket.slot.events;
+  wanted ? events.fetch_or(BitOfEvent(type)) : events.fetch_and(~BitOfEvent(type));
   if (wanted && type == SCTP_SENDER_DRY_EVENT) NotHonoured(call, "SCTP_SENDER_DRY_EVENT", "it never comes");
   if (wanted && type == SCTP_REMOTE_ERROR)
     NotHonoured(call, "SCTP_REMOTE_ERROR", "the gateway deals with ERROR chunks");
@@ -116,7 +117,7 @@ int SetDefault(const OptionCall& call, sctp_assoc_t id, auto&& of_socket, auto&&
 }
 
 int SetSendDefaults(const OptionCall& call, const sctp_sndrcvinfo& info) {
-  if ((info.sinfo_flags & ~(SCTP_UNORDERED | SCTP_ADDR_OVER | SCTP_ABORT | SCTP_EOF)) != 0) return EINVAL;
+  if ((info.sinfo_flags & ~kDefaultSendFlags) != 0) return EINVAL;
   return SetDefault(
       call, info.sinfo_assoc_id, [&](Options& options) { options.defaults = info; },
       [&](Association& association) { call.commons.SlotOf(association.id).defaults = info; });

@@ -14,7 +14,7 @@ Record RecordFor(const Socket& socket, Association& association, Inbound::Kind k
 Record Notification(const Socket& socket, Association& association, sctp_sn_type type, ByteView fixed,
                     ByteView more = {}) {
   Record record = RecordFor(socket, association, Inbound::Kind::kNotification);
-  if (!socket.options.Wants(type)) {
+  if (!socket.slot.Wants(type)) {
     record.role = Record::Role::kSilent;
     return record;
   }
@@ -45,7 +45,6 @@ void Socket::Publish() {
   slot.accepting = style == Style::kOneToOne && state == State::kListening;
   slot.only = style != Style::kOneToMany && only() ? only()->id : 0;
   slot.unfragmented = options.unfragmented;
-  slot.wants_sndrcv = options.Wants(SCTP_DATA_IO_EVENT);
   slot.wants_rcvinfo = options.wants_rcvinfo;
   slot.wants_nxtinfo = options.wants_nxtinfo;
   if (state == State::kListening || !associations.empty()) slot.idle = false;

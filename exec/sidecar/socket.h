@@ -1,17 +1,15 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 
 #include "sidecar/pipe.h"
 
 namespace hitless::exec {
 
-// What a socket passes on to those that are accepted on it, or peeled off it.
+// What a socket passes on to those that are accepted on it, or peeled off it, beside SocketSlot::events.
 struct Options {
   // Linux's defaults (RFC 6458, 5.3.1). A timer or limit that is zero is the peer group's.
   client::Tuning tuning{.outbound_streams = 10, .inbound_streams = UINT16_MAX};
-  std::bitset<sizeof(sctp_event_subscribe)> events;  // by type, less SCTP_SN_TYPE_BASE
   sctp_sndrcvinfo defaults{};
   uint32_t context = 0;
   linger lingering{};
@@ -23,8 +21,6 @@ struct Options {
   bool wants_nxtinfo = false;
   bool unfragmented = false;
   std::map<std::pair<int, int>, Bytes> remembered;  // by level and name: those that are only given back
-
-  bool Wants(sctp_sn_type type) const { return events[type - SCTP_SN_TYPE_BASE]; }
 };
 
 // One of the program's SCTP sockets.

@@ -47,6 +47,7 @@ Socket* SocketTable::Add(Visit& visit, int family, Style style, const Options& o
 Socket* SocketTable::AddChild(Visit& visit, const Socket& parent, Style style, ByteView answer) {
   Socket* const child = Add(visit, parent.family, style, parent.options, answer);
   if (child) {
+    child->slot.events = parent.slot.events.load();
     child->bound = parent.bound;
     child->port = child->port_in_use = parent.port;
     child->port_is_chosen = true;

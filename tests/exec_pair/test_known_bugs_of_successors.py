@@ -11,21 +11,22 @@ from test_reads import ASP_UP, ASP_UP_ACK
 from test_unanswered import SPINNER
 
 
-@pytest.mark.xfail(shows="each is a round trip")
 def test_a_successor_sets_the_options_of_its_associations_without_waiting(run, peer, port):
-    """That wait is what makes a Go successor slow. A test of its seconds would pass on a quick machine."""
+    """That wait made a Go successor slow. A test of its seconds would pass on a quick machine."""
     text = """
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 ours = listening().accept()[0]; say_unfenced("accepted"); signal.sigwait([signal.SIGUSR1])
 ours.setsockopt(socket.IPPROTO_SCTP, 11, bytes([1]))  # SCTP_EVENTS
+wanted = bytes(8) + bytes([0, 0, 0, 60]) + ours.getsockopt(socket.IPPROTO_SCTP, 10, 32)[12:]  # SCTP_DEFAULT_SEND_PARAM
+ours.setsockopt(socket.IPPROTO_SCTP, 10, wanted)
+assert ours.getsockopt(socket.IPPROTO_SCTP, 10, 32) == wanted
 say_unfenced("set")
 """
     program, _ = run(text), peer.connect(port)
     program.await_saying("accepted")
     pause(program.pid)
     os.kill(program.child(), signal.SIGUSR1)
-    time.sleep(0.5)
-    assert program.said("set"), "each is a round trip"
+    program.await_saying("set")
 
 
 @pytest.mark.parametrize(

@@ -129,7 +129,9 @@ class Operators:
         first, second = ([self.output(node, "spool", "export") for node in "ab"] for _ in range(2))
         if first != second:
             self.wrong("export_changed_the_spool")
-        lines = map(json.loads, "".join(first).splitlines())
+        lines = "".join(first).splitlines()
+        self.entry["said"] = [line for line in lines if not line.startswith("{")]  # on standard error
+        lines = [json.loads(line) for line in lines if line.startswith("{")]
         payloads = (base64.b64decode(line["payload"]) for line in lines if line["type"] == "message")
         self.exported_ids = {int.from_bytes(payload[:8], "little") for payload in payloads}
 

@@ -37,7 +37,7 @@ SCENARIOS |= {f"{name}-memory": replace(SCENARIOS[name], wal=MEMORY) for name in
 SCENARIOS |= {
     f"{name}-refusing": replace(scenario, full_disk_refuses=True)
     for name, scenario in SCENARIOS.items()
-    if any(" full" in fault for fault in scenario.faults)
+    if any(" full" in fault for fault in scenario.faults) and not scenario.full_disk_refuses
 }
 # A set's scenarios, each with what it changes.
 SETS = {

@@ -149,6 +149,7 @@ SCENARIOS = {
         ],
         seconds=0,
         slow_disk=(2, 100),
+        full_disk_refuses=True,  # or the primary may never stall
         config=COLD,
         profiles=PATIENT,
         churners=0,

@@ -139,8 +139,8 @@ SCENARIOS = {
     },
     "export": Scenario(
         [
-            f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
-            "backlog 10 2000; double; stop standby; wait 0.3; off primary; cont standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
+            f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; until protected; wait 1; export; read; exported",
+            "backlog 10 2000; double; stop standby; wait 0.3; off primary; cont standby; until leads standby; on primary; until spool primary; until protected; wait 1; export; read; exported",
             "switchover 2; double; crash primary standby; history primary; start primary standby",
         ],
         seconds=0,

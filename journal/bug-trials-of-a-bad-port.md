@@ -59,3 +59,16 @@ The gentle probes were attacked with real gateways and an idle usrsctp peer: a l
 
 **A peer that forgot its association just as a trial began ended that trial,** in seed 40 of `verdicts`. It rejected the standby's probes, which came every 4 ms, while the primary's last round still stood as answered. So a mended port lost three probes in 81 ms, and waited 3.5 s more.
 Losses now do not end a trial for 300 ms after the first path has failed in it, which only rejections bring about so soon. A port that is still bad may keep the address that much longer. To pass each rejection to the probes would be exact, and is not built.
+
+## Under load
+
+Quick probes waited for several lost gentle ones, lest they cause the loss that they find. That caution is idle when the traffic already loses more packets than they would add, as it does at the rated load.
+So with over 250 retransmissions a second, one lost probe in 32 now begins them. In the model, with 1,000 retransmissions a second from 200 ms after the fault, and 1,500 faults each:
+
+| blamed within | before | after |
+| --- | --- | --- |
+| 0.6 s | 1,056 | 1,257 |
+| 0.8 s | 1,370 | 1,487 |
+| over 1 s, and so after the peer's first timeout | **36** | **2** |
+
+It costs up to 250 probes a second while the traffic loses that much, and the probes over 3%. [No design removes the rest](limits.md#a-packet-and-its-retransmission-are-both-lost). A light load gives no such sign, and is as before.

@@ -28,3 +28,10 @@ osmo-stp, 200 servers of 10 ASPs, 500 messages a second, with sends that do not 
 
 osmo-stp announces each server that comes up to every ASP that is active by then. By age that made 203,896 writes, all of which the replay withholds.
 Of the rest, most was round trips: osmo-stp makes seven calls to the sidecar for each association that it accepts, and four of them only asked for its addresses. A fifth of all the time is its own `poll`, since it accepts one association in each turn of its loop.
+
+## A Go successor's options
+
+An AMF reads and sets its default send parameters, and subscribes to events, on each association before it accepts the next. Each call was a connection to the sidecar. The parameters were in shared memory already, and the events now are too, so the library answers all three itself.
+With 2,000 associations and 500 messages a second on four cores, the median succession fell from 1.55 s to 1.17 and 1.02 s. What is left is the accept itself, and the replay of NG Setup.
+
+To send the calls without waiting was rejected: a notification could then overtake the subscription to it. Other options still cost a round trip each.

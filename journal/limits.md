@@ -106,6 +106,26 @@ An instance is paused with sends that it never saw accepted, and with messages t
 Only a record of that one ownership tells them apart. An instance can sleep for any time, and nothing tells it from a dead one, so a design must either keep a record of every owner for ever, or give up one of the two histories.
 The numbers are our choice. Beyond them the library gives what it has, flagged, since that loses nothing. The same holds if over 131,072 names were released of its lineage, but then only for what the sealed copy had not yet offered.
 
+## Two workers both get a lost send's notice
+
+Worker W writes to an association that worker O owns, then or later. The send fails, and its notice reaches O's library. Every copy of the pair that has the send is then destroyed, so the two libraries have the last copies.
+
+1. O gives the notice to its application, and dies.
+2. O dies first.
+
+W sees the same in both, and must give its copy in the second. If O had to record the notice before it gave it, the same two histories would begin after that record, and W would lose the second.
+So the repeat is flagged, and has the same `name`. **Where both live, a design could avoid it,** by passing such notices through the log. That is not built: it takes a lost disk, and the application needs its check of the name anyway.
+
+## A packet and its retransmission are both lost
+
+A peer with RFC 9260's timers repeats a packet after 1 s, and again after 2 s more. It writes to one address, as it must behind a firewall or with a single path.
+
+1. The port that has that address drops those two packets, and nothing else.
+2. The port is sound, and the peer is silent.
+
+Both machines receive the same in both, whatever they probe, so they cannot know that anything waits. Every port that loses packets at random gives the first history with some probability. A design can only [make it rare](bug-trials-of-a-bad-port.md#under-load), unless the network gives every packet to both machines, as with shadowing.
+A peer that repeats to the other address does leave a sign after its first timeout. But so does any single loss anywhere on its way. Not to move an address for each of those is a choice: it would hand a sound machine's traffic to one that may be the bad one.
+
 ## Two twins both keep one message
 
 The owner has a message in hand and is paused. When it wakes, the lineage has ended, and it commits.

@@ -103,6 +103,8 @@ Each earlier mend had brought the next repeat, so this time we wrote the rule do
 | An answer counted as soon as it had the lineage's own seal, and for a spool of the library's even without one. But the releases are in *later* lineages' logs. | Only a final answer counts: every ended lineage is sealed, and every recorded release is settled. |
 | A twin had been told of the pair's spool, and had not yet released it. The holder woke and gave the same items. For notices this needed no lost disk. | The reader tells every node of its claim (`ClaimSpool`). The holder leaves to it the notices that the spool has, and its last copies wait until the reading has ended. |
 | The primary restarted, and heard the holder's question before the reader's claim. The 1,701st random history showed that. | No answer is final while the mailbox's owner has yet to attach. |
+| The application had taken its `Lost`, and was paused before the notices behind it. Those were never doubted. It needs no lost disk, and took 7,000 random histories to show. | A loss counts as waiting for as long as any of its notices does. |
+| A worker's own spool began again when the workers changed, and was not called `late`. The simulator found that. | It is. |
 | A reading left out what had been released when it was *opened*. The holder then released its own spool, and died before it had reported. | The reading takes the releases anew with its first block. |
 | A conclusive seal forgot its names. But a disk can vanish within the last second, and the older copy may hold messages that it had not offered, so no number accounts for them. | The latest 16 lineages keep their names, as far as they fit one answer. |
 | Notices that had been decided, and not yet taken, outlasted the next silence. | They go back, and are decided again. |
@@ -125,4 +127,4 @@ The log keeps up to 3 MB of names.
 
 **The test.** `LastCopiesHistory.*` plays random histories of three instances, and demands that each message and notice is kept exactly once, and never given after that.
 
-**What is left** are limits: what a silent instance has in hand, and [a sleep that is longer than the pair's memory](limits.md#an-instance-sleeps-for-longer-than-the-pair-remembers).
+**What is left** are limits: what a silent instance has in hand, [a lost send that two workers have](limits.md#two-workers-both-get-a-lost-sends-notice), and [a sleep that is longer than the pair's memory](limits.md#an-instance-sleeps-for-longer-than-the-pair-remembers).

@@ -235,3 +235,22 @@ A model that had written none of these read their diffs. It ran no mutant for th
 | The simulator's "failed twice", for a library's notices | **Weaker.** It now lets two processes have one each, if one is the writer, both are flagged, and a WAL or spool was lost or a machine given up. [That is a limit](limits.md#two-workers-both-get-a-lost-sends-notice). The judge already let the writer have it after the owner had *committed* it. Seeds 4100011302 of `relays` and 4100021803 of `swarm`, with `--shards`, showed it. |
 | `NatWithStaleTags.DataFollowsARepeatedShutdown*` | No longer an expected failure, and it also checks the path. |
 | `test_a_successor_sets_the_options_of_its_associations_without_waiting` | Likewise, with two more calls. The sidecar stays stopped, so it waits for the program's word and not for 0.5 s. |
+
+## The check of the last hour's changes
+
+The same model as in [the last check](#the-last-check) read these.
+
+| change | verdict |
+| --- | --- |
+| `OwnSpool.LeavesOut*` | Sound. The old history destroyed the only record of the release, so no design could pass it. The new one is that of the real script, and demands more. |
+| `Sealing.StaleCopy*`, `Compatibility.*` | As strict. |
+| The proof of [the long sleep](limits.md#an-instance-sleeps-for-longer-than-the-pair-remembers) | It holds for any design with a bounded memory. The numbers are a choice, and it says so. |
+| The simulator's "failed twice" | Weaker, as listed, and narrow: two libraries, both flagged, one the writer, and a copy lost. P38 allowed that already. It is a limit only if one of the two dies or is silent, and its proof admits that. |
+| `Etcd.MemberThatNeedsLonger*` | Stricter. |
+| `follow_documents.py` | Sound, but any failure to start now passes for the lack of that capability. The log is printed, and not checked. |
+
+That tester changed the rig too. Another model checked the last two, and nobody the first, which only adds to what the judges see.
+
+- A slow reader waits for its releases. Before, no release of part of a spool was ever confirmed, so no judge could have seen such a message come again.
+- `joins-a-backlog` has a disk that refuses writes. A disk that is merely full may never stall a WAL that overwrites its files, so it waited in vain. `joins-a-backlog-refusing` was the same, and is gone.
+- `export` waits until both disks have both spools, and passes over the export's new warning.

@@ -132,6 +132,11 @@ void Wal::PaceSnapshot() {
   // outgrown would yield to a queue of its own making (journal/cold-wal.md).
   pacer.SetGuaranteed(is_whole() && segment_size_ > snapshot_size() + context_.config.wal_slack / 2);
   pacer.Tolerate(is_all_that_is_awaited ? sync + slow / 4 : beside_live_writes);
+  // Each sync waits for the snapshot's bytes too. One that only replaces a whole WAL is in no hurry while there is
+  // room, so it takes half of what is written (journal/proxy.md).
+  constexpr size_t kUnhurriedWindow = 128 * kKiB;
+  const bool has_time = is_whole() && !is_saving_ && context_.disk_room / 8 >= snapshot_size();
+  pacer.Limit(has_time ? std::max(kUnhurriedWindow, follower_->feed().backlog() / 2) : SIZE_MAX);
 }
 
 // While the other disk carries the log, this one is to be whole and current soon, and a long snapshot is no shortcut.

@@ -18,7 +18,8 @@ constexpr Duration kPeriod = 500ms;
 size_t Pacer::allowance() const {
   // The first batch may be the only one that ever meets no queue, so its delay should not be mostly its own length.
   const bool first = in_flight_ == 0 && least_delay_ == Duration::max();
-  const size_t room = std::max<size_t>(window_ - std::min(window_, in_flight_), std::max<int64_t>(earned_, 0));
+  const size_t window = std::min(window_, limit_);
+  const size_t room = std::max<size_t>(window - std::min(window, in_flight_), std::max<int64_t>(earned_, 0));
   return std::min(first ? kLeastWindow : kPerTurn, room);
 }
 

@@ -23,6 +23,8 @@ class Pacer {
 
   // A batch may be this much later without having met a queue, as when it waits for a loss to be mended.
   void Tolerate(Duration lateness) { tolerated_ = lateness; }
+  // The window is no wider than that, however prompt the batches are.
+  void Limit(size_t window) { limit_ = window; }
   Duration least_delay() const { return least_delay_ == Duration::max() ? 0s : least_delay_; }  // zero at first
   void OnSent(size_t bytes) { in_flight_ += bytes; }
   // For every batch: `bytes` of it were snapshot, and it took `delay`.
@@ -32,6 +34,7 @@ class Pacer {
   void NoteDelay(Duration delay, AwakeTime awake);
 
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
+  size_t limit_ = SIZE_MAX;
   size_t in_flight_ = 0;
   bool guaranteed_ = false;
   int64_t earned_ = 0;  // bytes; one step of a snapshot may overdraw it

@@ -25,6 +25,17 @@ TEST(Pacer, SnapshotThatIsGuaranteedTakesAThirdOfAFullLinkAndNoMore) {
   }
 }
 
+TEST(Pacer, LimitHoldsThoughEveryBatchIsPrompt) {
+  Pacer pacer;
+  pacer.Limit(200 * kKiB);
+  for (int round = 0; round < 100; ++round) {
+    size_t sent = 0;
+    for (size_t size; (size = pacer.allowance()) > 0; sent += size) pacer.OnSent(size);
+    EXPECT_EQ(sent, 200 * kKiB);
+    pacer.OnAcknowledged(sent, 1ms, kOpenedAt);
+  }
+}
+
 TEST(Feed, FollowerHoldsWhatPrecedesItsOldestUnacknowledgedBatch) {
   Feed feed;
   for (const uint64_t index : {4, 5}) {

@@ -25,7 +25,7 @@ namespace fs = std::filesystem;
 
 struct ScriptedWork : OpenWork {
   bool IsAllSafe() const override { return FateOf(mark) == Fate::kSafe; }
-  bool HasOpenSends() override { return false; }
+  bool HasOpenSends() override { return has_open_sends; }
   Fate FateOf(uint64_t of) const override { return fates.contains(of) ? fates.at(of) : Fate::kOpen; }
   uint64_t Await(Urgency urgency) override {
     ++(urgency == Urgency::kEffect ? effects : outputs);
@@ -36,12 +36,16 @@ struct ScriptedWork : OpenWork {
 
   uint64_t mark = 1;
   std::map<uint64_t, Fate> fates;
+  bool has_open_sends = false;
   int effects = 0, outputs = 0;
   std::string unseen;
 };
 
 std::string TextOf(const fs::path& file) { return {std::istreambuf_iterator(std::ifstream(file).rdbuf()), {}}; }
 void Put(int descriptor, std::string_view text) { syscall(SYS_write, descriptor, text.data(), text.size()); }
+
+// The first fence looks up what the sidecar has inherited, so this must be open before any test.
+const int kInheritedInput = open("/proc/self/exe", O_RDONLY);
 
 class FenceTest : public ::testing::Test {
  protected:
@@ -164,6 +168,18 @@ TEST_F(FenceTest, InheritedPipeLeadsOutsideThoughTheProgramHasBothEnds) {
   ASSERT_EQ(pipe(ends), 0);
   const Descriptor reading(ends[0]), writing(ends[1]);
   EXPECT_TRUE(IsStopped([&] { Put(writing.get(), "x"); }));
+}
+
+TEST_F(FenceTest, InheritedInputIsNotTakenAheadOfAnOpenSend) {
+  const off_t before = lseek(kInheritedInput, 0, SEEK_CUR);
+  work.has_open_sends = true;
+  ASSERT_TRUE(IsStopped([] {
+    char byte = 0;
+    syscall(SYS_read, kInheritedInput, &byte, 1);
+  }));
+  EXPECT_EQ(lseek(kInheritedInput, 0, SEEK_CUR), before);
+  MakeSafe();
+  EXPECT_EQ(lseek(kInheritedInput, 0, SEEK_CUR), before + 1);
 }
 
 TEST_F(FenceTest, NetworkSocketLeadsOutside) {

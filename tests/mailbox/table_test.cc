@@ -71,6 +71,28 @@ TEST_F(Tables, AnswerWaitsForChangesThatTakeSeveralTurnsToTell) {
   EXPECT_THAT(second.copy, SizeIs(4000));
 }
 
+// The rows of another's part take turns to pass over, but no credit.
+TEST_F(Tables, AnswerWaitsForAChangeThatLiesBehindManyOfAnothersPart) {
+  second.application->silent = true;
+  for (int key = 0; key < 200'000; key += 4000) {
+    ASSERT_TRUE(first.Commit(PutMany(firsts, key, 4000, 1)));
+    Run(1ms);
+  }
+  ASSERT_TRUE(first.Commit(Put(seconds, "hop", "client")));
+  Run();
+  a().replica->Arrive(seconds, "answer");
+  Run();
+  for (auto& [id, pipe] : a().pipes) pipe.to_client.clear();
+  TakeOver();
+  second.application->silent = false;
+  Lines lines;
+  for (int turn = 0; turn < 50; ++turn) {  // The library puts a change ahead of the messages that it still has.
+    Run(1ms);
+    std::ranges::move(second.Receive(), std::back_inserter(lines));
+  }
+  EXPECT_THAT(lines, ElementsAre("table hop=client", "answer"));
+}
+
 TEST_F(Tables, WorkersThatWriteOneKeyAtOnceAgreeWithTheGateway) {
   for (const bool deletes_last : {false, true}) {
     ASSERT_TRUE(first.Commit(deletes_last ? Put({}, "route", "first") : Delete({}, "route")));

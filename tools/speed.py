@@ -4,7 +4,7 @@
     tools/speed.py [--bin DIR] [--seed N] TRIAL...
 
 Run it on two builds in turn to compare them. It needs about 24 cores. A trial is one of these words, to which
-`,ip`, `,cards`, `,baseline` or a key of the configuration, such as `,io_threads=2`, may be added:
+`,ip`, `,cards`, `,poll-us=N`, `,baseline` or a key of the configuration, such as `,threads=2`, may be added:
 
     faults      ten power cuts, three kills and three switchovers at rated load, with shadowing
     rated       the rated load, or two thirds of it for the baseline, which holds no more
@@ -155,7 +155,7 @@ def watch_threads(drill, status, per_s, options):
 
 
 def option_of(variant):
-    return f"--set={variant}" if "=" in variant else f"--{variant}"
+    return f"--set={variant}" if "=" in variant and not variant.startswith("poll-us") else f"--{variant}"
 
 
 def goodput(capacity, variants, options):

@@ -78,6 +78,7 @@ def _setting(options, chosen, inside, tools, machine_cores):
         rogue=options.rogue and rogues.Plan(options.rogue, options.rogue_mbit_s),
         middlebox=options.middlebox,
         cards=options.cards,
+        poll_us=options.poll_us,
         witnesses=options.lean,
     )
 

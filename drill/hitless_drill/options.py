@@ -61,6 +61,13 @@ def _add_subject(group):
     add("--bin", type=Path, metavar="DIR", help="takes `hitless` and the application from another build")
     add("--cores", type=_checked(int, schema.integer(0, 1024)), metavar="N", help="reserves so many for each machine")
     add("--cards", action="store_true", help="has each machine pay for its own packets only; needs --cores")
+    add(
+        "--poll-us",
+        type=_checked(int, schema.integer(1, 10**4)),
+        default=125,
+        metavar="N",
+        help="between a card's polls",
+    )
     add("--lean", type=_checked(int, schema.integer(0, 10**6)), metavar="N", help="all peers but N are cheap ones")
     add("--exec", dest="through_exec", action="store_true", help="the application is a socket program, under exec")
     add("--via-standby", action="store_true", help="has the peers dial machine B, which forwards their packets")

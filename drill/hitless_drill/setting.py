@@ -33,6 +33,7 @@ class Setting:
     rogue: object = None  # A rogues.Plan, if a host is to misbehave.
     middlebox: str | None = None
     cards: bool = False
+    poll_us: int = 125  # between two polls of a card's queue
     witnesses: int | None = None  # If only so many peers have a real stack, and the others are lean.
     notes: list = field(default_factory=list)  # For the report: what was left out, and why.
 

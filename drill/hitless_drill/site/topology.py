@@ -181,7 +181,7 @@ class Topology:
                 self.switch.cap(host.port("link"), setting.workload.network.link_mbit_s)
             if setting.cards:
                 setting.note("Each machine received on its own cores, and paid for none of the peers' work.")
-                host.after_boot = lambda: cards.install(host, self.switch.host)
+                host.after_boot = lambda: cards.install(host, self.switch.host, setting.poll_us)
                 host.after_boot()
         elif host in self.peers and setting.workload.peers.stack == "linux":
             for port in host.signaling_ports:

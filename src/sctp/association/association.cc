@@ -31,7 +31,6 @@ void Association::Resume(Wakening wakening) {
   const bool is_quiet = in_backlog ? sender_.outstanding().size() == 0 : wakening == Wakening::kSweptAsQuiet;
   repeats_left_ = is_quiet ? 2 : 3;
   repeat_at_ = kLongAgo;
-  if (context_.startup.addresses_move && !context_.startup.missed_no_packets) receiver_.SpareTimer();
   if (context_.startup.hears_answers()) sender_.InheritWindow();
   if (!context_.startup.missed_no_packets) reassurance_.BeginRepeats(context_);
   if (context_.YieldsToBacklog()) heartbeats_.PostponeTrials(context_.now + kBacklogLasts);

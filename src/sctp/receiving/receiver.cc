@@ -119,8 +119,7 @@ Outcome Receiver::TakeKeptProbe() {
 
 void Receiver::OnPacketEnd(Bundler& bundler) {
   delay_.OnDataPacket(context_.now);
-  if (BrakesSack() || WithholdsSack()) return;
-  if (spares_timer_ && !peer_waits_) ReportChunksOneByOne(bundler);
+  if (BrakesSack()) return;
   if (!tcb_.inbound.received.ranges().empty() && gap_sacks_this_turn_ < kGapSacksPerTurn) {
     ++gap_sacks_this_turn_;
     WriteSack(bundler);
@@ -137,7 +136,7 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
     sack_due_ = true;
   }
   if (parked_ && parked_->deadline() <= context_.now) return WriteSack(bundler);
-  if (BrakesSack() || WithholdsSack()) return;
+  if (BrakesSack()) return;
   if (sack_due_ && !data_follows && DelaysSack()) return;
   if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
 }
@@ -145,27 +144,6 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
 bool Receiver::DelaysSack() {
   const bool may_wait = IsSackRoutine() || (delay_.postponed() && LetsPeerGoOn());
   return may_wait && delay_.Holds(context_.now, bytes_since_sack_, context_.common.extra_sack_delay);
-}
-
-bool Receiver::WithholdsSack() const {
-  const ReceivedTsns& received = tcb_.inbound.received;
-  if (!spares_timer_ || peer_waits_ || received.ranges().empty() || context_.now >= context_.started + 500ms)
-    return false;
-  return received.ranges().size() == 1 && received.highest() - received.ranges().front().first < 2 &&
-         received.highest() - received.cumulative() <= 6;
-}
-
-void Receiver::ReportChunksOneByOne(Bundler& bundler) {
-  const ReceivedTsns& received = tcb_.inbound.received;
-  if (received.ranges().empty()) return;
-  for (Tsn tsn = received.ranges().front().first;
-       tsn < received.highest() && gap_sacks_this_turn_ + 1 < kGapSacksPerTurn; tsn = tsn.next()) {
-    if (!received.Contains(tsn)) continue;
-    ++gap_sacks_this_turn_;
-    const wire::Sack sack = MakeSack(tsn);
-    sack.Write(bundler.Add(paths_.RouteOf(reply_path()), wire::ChunkType::kSack, sack.size()));
-    bundler.EndPacket();
-  }
 }
 
 bool Receiver::BrakesSack() {
@@ -182,14 +160,13 @@ void Receiver::CountReportOfHole(const Path& path) {
 
 bool Receiver::CanSkipFlush() { return LetsPeerGoOn() && (!sack_due_ || DelaysSack()); }
 
-wire::Sack Receiver::MakeSack(Tsn through) {
+wire::Sack Receiver::MakeSack() {
   const ReceivedTsns& received = tcb_.inbound.received;
   wire::Sack sack{.cumulative = Wrap(received.cumulative()), .window = window_.Advertise(bytes_since_sack_)};
   const auto has_room = [&] { return sack.size() + wire::Sack::kEntrySize <= tcb_.max_fragment_size(); };
   const auto offset = [&](Tsn tsn) { return static_cast<uint16_t>(tsn - received.cumulative()); };
   for (auto [first, last] : received.ranges()) {
     if (last == received.highest() && HidesNewestChunk()) last = Previous(last);
-    last = std::min(last, through);
     if (has_room() && !hole_watch_.hides_gaps() && first <= last) sack.gaps.push_back({offset(first), offset(last)});
   }
   for (const wire::Tsn duplicate : duplicates_) {
@@ -200,7 +177,7 @@ wire::Sack Receiver::MakeSack(Tsn through) {
 
 void Receiver::WriteSack(Bundler& bundler) {
   const ReceivedTsns& received = tcb_.inbound.received;
-  const wire::Sack sack = MakeSack(received.highest());
+  const wire::Sack sack = MakeSack();
   const Path& path = reply_path_.Take(paths_, context_.now);
   if (parked_ && (sack.window > 0 || parked_->IsWornOut(window_.HasNoRoomForProbes()) ||
                   parked_->tsn() != received.highest() || tcb_.state != State::kEstablished)) {
@@ -212,7 +189,7 @@ void Receiver::WriteSack(Bundler& bundler) {
   delay_.OnSackSent();
   duplicates_.clear();
   bytes_since_sack_ = 0;
-  sack_due_ = peer_waits_ = braking_ = spares_timer_ = false;
+  sack_due_ = peer_waits_ = braking_ = false;
 }
 
 // The two must share a packet, or the peer would send its next probe between them.

@@ -32,7 +32,6 @@ class Receiver {
   void RequestSack() { sack_due_ = peer_waits_ = true; }
   // For a moment, the next SACK leaves only with DATA, or if the peer may be unable to go on without it.
   void PostponeSack() { delay_.Postpone(context_.now); }
-  void SpareTimer() { spares_timer_ = true; }
   // Repeats a SACK that may have gone astray. The peer would wait for a timeout, and then try the path that is dead.
   bool owes_repeat() const { return reply_path_.HasSecondThoughts(paths_, context_.now); }
   void RepeatDoubtfulSack() {
@@ -54,10 +53,9 @@ class Receiver {
   // Whether Flush would do nothing before the deadlines, if no DATA followed.
   bool CanSkipFlush();
   Instant deadline() const {
-    return std::min(
-        {hole_watch_.deadline(), delay_.postponed() ? delay_.deadline() : kNever,
-         braking_ ? brake_->NextSackAt(tcb_.inbound.received) : kNever, parked_ ? parked_->deadline() : kNever,
-         spares_timer_ && sack_due_ && !tcb_.inbound.received.ranges().empty() ? context_.started + 500ms : kNever});
+    return std::min({hole_watch_.deadline(), delay_.postponed() ? delay_.deadline() : kNever,
+                     braking_ ? brake_->NextSackAt(tcb_.inbound.received) : kNever,
+                     parked_ ? parked_->deadline() : kNever});
   }
   // Of a SACK that has the usual delay.
   Instant sack_deadline() const { return delay_.postponed() ? kNever : delay_.deadline(); }
@@ -72,10 +70,8 @@ class Receiver {
   Outcome Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_copy);
   bool TakesToPark(Tsn tsn, const wire::Data& data);
   void OnCopyOfParkedProbe();
-  wire::Sack MakeSack(Tsn through);
+  wire::Sack MakeSack();
   void WriteSack(Bundler& bundler);
-  bool WithholdsSack() const;
-  void ReportChunksOneByOne(Bundler& bundler);
   void WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::Sack sack);
   bool HidesNewestChunk() const;
   bool IsSackRoutine() const;
@@ -98,8 +94,7 @@ class Receiver {
   uint32_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;
   bool sack_due_ = false;
-  bool peer_waits_ = false;  // for that SACK, as far as we can tell
-  bool spares_timer_ : 1 = false;
+  bool peer_waits_ = false;                // for that SACK, as far as we can tell
   bool braking_ : 1 = false;               // that SACK
   bool may_have_long_timeout_ : 1 = true;  // by the copies of its window probes
 };

@@ -14,17 +14,13 @@ from typing import Any
 
 import numpy as np
 import numpy.typing as npt
-from timeline import MS, RECEIVED, RECORD
+from timeline import MS, RECEIVED, records_in
 
 Array = npt.NDArray[Any]
 DIALED, UP = 32, 33
 RAMP_NS = 2500 * MS
 LATE_NS = 50 * MS
 BUSIEST = 100
-
-
-def records_in(folder: Path) -> Array:
-    return np.concatenate([np.fromfile(path, RECORD) for path in folder.glob("*.record")])
 
 
 def finishing(times_ns: Array) -> str:

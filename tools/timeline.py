@@ -12,8 +12,10 @@ import argparse
 import json
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
 # See reference-peer/formats.h and drill/judge/capture/sighting.h.
 RECORD = np.dtype(
@@ -31,8 +33,14 @@ MACHINES, PEERS = "ab", 2
 MS = 1_000_000
 
 
+def records_in(folder: Path) -> npt.NDArray[Any]:
+    """A pool's backends have one file, in the folder's place."""
+    paths = folder.glob("*.record") if folder.is_dir() else [folder.with_suffix(".record")]
+    return np.concatenate([np.fromfile(path, RECORD) for path in paths])
+
+
 def deliveries(folder):
-    records = np.concatenate([np.fromfile(path, RECORD) for path in folder.glob("*.record")])
+    records = records_in(folder)
     return records[records["kind"] == RECEIVED]
 
 

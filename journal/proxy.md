@@ -142,6 +142,60 @@ The plain relay (`proxy=N,baseline`) has one receiving thread. It carries 15,000
 
 What is left is a cheaper turn of the loop, or to give the proxy its messages before their commit, since its own follows in the same log. By our estimate the second saves a third. It would be a special case in the mailbox, and a deposed proxy must then never reach the new primary.
 
+### The long stalls were a healthy backend that seemed to refuse
+
+On the idle machine, at 0e21953c, two of eight runs of `proxy=60,cut` were 17 s late from their start, before any fault. The other six stalled for 147 to 245 ms.
+In both, the rig's sockets lost about 15,000 packets in 2.5 s, and the rig used a third less processor time. In most of the eight, the log had a backend that became healthy half a second after the others.
+
+The drill's backends abort a check at once. They have by then sent a heartbeat to the standby's address, and they reject the standby's answer with an ABORT that has the T bit.
+That comes over the link, which the loop reads between its rounds, and so it overtakes the COOKIE ACK. The dial counted as refused, and the backend got no peers for 0.5 s, which is when all 2,000 dialled.
+We infer the rest, since those runs' records were not kept: the few backends that were left got more than one process of usrsctp carries there, which the plain relay puts below 20,000 a second.
+
+Now a dial passes over a rejection that comes to an address from which its cookie has not left. **After that, none of twelve runs had a backend down, and the worst stalls were 133 to 277 ms.**
+
+| wrong guess | what showed it |
+| --- | --- |
+| One slow backend holds up the others. | With the busiest stopped for nine tenths of the time, the median of all messages rose from 8 to 10 ms. |
+| The shards or the fair queue reorder a handshake's packets. | By reading, both keep the order. The log then named the packet: `the peer does not know it`. |
+| A run that never ends has lost messages. | It was again a freeze of the whole machine, for 0.8 s, which carrier peers do not outlast. |
+
+A pool does not spread its peers again when a backend comes late, since a move costs them their state. `hitless backends drain --force` does that.
+
+### Where the 10 ms go
+
+The capture has each inbound message on the wire twice, so it tells the pair's time from the rig's. These are the 5.2 s before the cut of `proxy=60,cut`, on the idle machine with four cores, in ms. Each figure is one run.
+
+| | median | p99 |
+| --- | --- | --- |
+| from falling due to the wire, in the peer | 0.1 | 0.4 |
+| **from the wire to the wire, in the pair** | 9.2, 9.5 | 20.9, 20.6 |
+| in the backend | 0.2 | 1.4 |
+| the whole way without a WAL, at 0e21953c | 6.7 | 10.4 |
+| the whole way without the proxy, likewise | 2.6 | 4.6 |
+
+So the disks take about 3 ms of the median, and two trips through the loop take 6. At a fifth of the load, a message takes 3.5 ms on the shared machine, against 7.5.
+The proxy doubles the packets, to 75,000 a second each way. A round then lasts 1.5 ms, and the loop works for 1.1 of them, over half of it in the kernel.
+
+**The p99 was the WAL's compaction.** Every 3 s it restated the pool's copies, in bursts of up to 8 MiB that each commit waited behind, for a quarter of a second.
+A snapshot that only replaces a whole WAL now keeps no more in flight than the live log does, or 128 KiB, unless the disk is short of room.
+
+| in the pair | median | p99 | µs a message |
+| --- | --- | --- | --- |
+| before | 9.2, 9.5 | 20.9, 20.6 | 34, 33 |
+| **with the limit** | 9.5, 9.0 | **15.2, 14.1** | 35, 34 |
+| and rounds of at most 1 ms | 10.4, 8.4 | 17.1, 13.5 | 40, 38 |
+| 0.6 ms | 9.5, 8.7 | 17.3, 14.9 | 42, 40 |
+| 0.3 ms | 9.6, 7.9 | 18.7, 13.0 | 42, 39 |
+| 0.6 ms, and 32 KiB for the 128 | 8.1 | 13.2 | 38 |
+| 0.6 ms, and no copies | 5.1 | 9.1 | 36 |
+
+`ten=600,cut` waited 320 and 351 ms with the limit, and 356 and 366 without. Shorter rounds gain less than the spread between runs, and cost a sixth more, so they stay as they are.
+On the shared machine, to keep the pool's threads from reading packets changed nothing (7.6 and 8.2 against 7.7 and 7.9).
+
+**What stands in the way.** The first 3 s of a run are [the WAL's first life](rated-rounds.md), and 1 to 2 ms slower. After it the p99 of a quarter of a second is 11 to 14 ms, which is still a miss.
+The run without copies is the one lead. It was a single run, and the shared machine showed only 1 ms of that gain. The copies' own code takes under 1% of the loop, so we suspect their bytes: fresh memory, and a WAL that grows into new files.
+They could name the bytes that the log already has, in place of repeating them. That, or giving the proxy its messages before their commit, is a change of the mailbox's design.
+
 ### What must hold
 
 | must hold | verdict |

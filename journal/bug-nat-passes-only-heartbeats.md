@@ -21,7 +21,24 @@ A rejection that may be a copy now ends nothing (`Nat.LateCopyOfARejectionEndsNo
 
 ## What is left
 
-A second outside test found these, which the code before the fix has too. Neither has had an attempt. `NatWithStaleTags.KnownBug*` script their likely causes.
+A second outside test found these, which the code before the fix has too. The first is open: `NatWithStaleTags.KnownBug*` scripts its likely cause.
 
 - Without adoption, the crash of the dialled machine stalled a reopened association that had been quiet for 14 s, for up to 66 s. The NAT had probably forgotten the second path, which we probe only every 30 s.
 - After a switchover, a carrier peer aborted 0.5 to 2.5% of its closes, against 8% before the fix. In one capture our DATA had gone back to the bad path, and four SHUTDOWNs on the sound one did not move it.
+
+## The close
+
+A closing peer answers each DATA at once. So a repeated SHUTDOWN that acknowledges nothing more now moves what is in flight to the path of the handshake, without waiting for our timeout. A mistake costs one retransmission.
+The first version looked only at the path of the latest DATA. A capture then showed five chunks lost on the bad path, and a sixth on the good one. So any DATA that is overdue by then is sent again too.
+
+The drill had `--middlebox nat`, 24 associations of `carrier` peers over IP that closed 20 or 30 times a second, and a switchover. Up to four runs shared four busy cores.
+
+| build | closes, about | aborted |
+| --- | --- | --- |
+| before, with adoption | 300 | 0 |
+| before, without it | 3,000 | 6 |
+| the first version, without it | 14,000 | 6, of which 4 in one run whose gateway was starved |
+| the second, without it | 3,700 | 1 |
+
+With adoption, which `hitless init` writes, [DATA keeps the handshake's address](one-source-address.md), and never meets that path.
+In the abort that we read last, the peer sent SACKs and no SHUTDOWN for 1.1 s. We take it that it had sent those on the second path, where its own NAT dropped them. Nothing that we send reaches that choice.

@@ -35,3 +35,5 @@ An AMF reads and sets its default send parameters, and subscribes to events, on 
 With 2,000 associations and 500 messages a second on four cores, the median succession fell from 1.55 s to 1.17 and 1.02 s. What is left is the accept itself, and the replay of NG Setup.
 
 To send the calls without waiting was rejected: a notification could then overtake the subscription to it. Other options still cost a round trip each.
+
+At the rated load on eight cores, three kills and two power cuts then each left a gap of 1.1 s. Messages waited at most 2.6 s over the kills, which came one after the other, and 1.1 s over the cuts.

@@ -212,6 +212,20 @@ TEST_F(NatWithStaleTags, DataFollowsARepeatedShutdownToThePathOfTheHandshake) {
   EXPECT_EQ(peer.LastPacketWith(kData).route.local, kSideA);
 }
 
+// Earlier chunks of the flight may have taken the other path.
+TEST_F(NatWithStaleTags, RepeatedShutdownDrawsOverdueDataOnThePathOfTheHandshakeToo) {
+  Send(1);
+  peer.Take();
+  for (int repeats = 0; repeats < 2; ++repeats) peer.Send(peer.Shutdown(0));
+  ASSERT_EQ(Next(kData).route.local, kSideA);
+  peer.Send(peer.Shutdown(0));
+  EXPECT_EQ(peer.Take(kData), Lines{}) << "that may be on its way";
+  gateway.Advance(gateway.config.listeners[0].group.rto_min * 3 / 4);
+  ASSERT_EQ(peer.Take(kData), Lines{});
+  peer.Send(peer.Shutdown(0));
+  EXPECT_FALSE(peer.Take(kData).empty());
+}
+
 TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {
   Connect();
   ++peer.port;

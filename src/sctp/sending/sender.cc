@@ -257,15 +257,19 @@ void Sender::OnPeerShutdown() {
 }
 
 // A closing peer answers each DATA at once, so what is in flight is lost. A NAT may do that to every packet but the
-// heartbeats, on any path but that of the handshake.
+// heartbeats, on any path but that of the handshake. We know only which path the latest DATA took.
 void Sender::OnPeerShutdownStalled() {
+  if (tcb_.identity.transport != Transport::kIp || !paths_.HasChoice()) return;
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
     if (outstanding_.flight(index) == 0) continue;
     Path& path = paths_.DataPathTo(index);
     paths_.CountOtherLosses(path, Path::kMostOtherLosses);
-    if (!path.may_pass_only_heartbeats() || &path == &paths_.Best()) continue;
+    Destination& destination = paths_.destinations()[index];
+    const Duration answered_in = std::max(2 * destination.rto.smoothed_round_trip(), tcb_.group.rto_min / 2);
+    const bool is_left = path.may_pass_only_heartbeats() && &path != &paths_.Best();
+    if (!is_left && context_.now < destination.last_data_at + answered_in) continue;
     outstanding_.MarkLost(index);
-    paths_.destinations()[index].retransmit_at = kNever;
+    if (is_left) destination.retransmit_at = kNever;
   }
 }
 

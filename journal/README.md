@@ -49,6 +49,8 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [streams-in-use](streams-in-use.md): Sequence numbers only for the streams in use.
 - [proxy](proxy.md): A pool of backends in place of an application.
 - [containers](containers.md): The image, the folder for `hitless exec`, and why one peer is slow.
+- [newcomers-trial](newcomers-trial.md): The guides, followed on fresh machines from the packages.
+- [the-manual](the-manual.md): The manual's folders, and how the packages ship it.
 - [runs](runs.md): Runs in the mailbox, and commits that only clear marks.
 - [table-ahead](table-ahead.md): A worker that joins no longer stalls the others for the table.
 - [seal](seal.md): A spool is offered only once no machine can have a later copy.

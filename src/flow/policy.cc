@@ -22,13 +22,6 @@ constexpr size_t kGateLimit = 32 * kMiB;
 
 Duration OfMilliseconds(double count) { return std::chrono::duration_cast<Duration>(count * 1ms); }
 
-// Commits release their packets in bursts, and after a pause the next come only a round and a commit later. The backlog
-// must keep all threads at work for that long, and the more there are, the sooner they have sent it (journal/cards.md).
-Duration FullBacklog(unsigned threads) {
-  constexpr Duration kForEachThread = 5ms, kLongest = 30ms;
-  return std::clamp<Duration>(threads * kForEachThread, kLongSendingBacklog, kLongest);
-}
-
 }  // namespace
 
 void Policy::OnWorkLoad(const WorkLoad& load) {
@@ -63,10 +56,10 @@ Instant Policy::BeginTurn(Instant now) {
   pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
   const Duration backlog = SendingBacklog();
   const bool engine_is_owed = now - engine_ran_at_ > kLongestEnginePause && backlog < 16 * kLongSendingBacklog;
-  pauses_engine_ = backlog >= FullBacklog(host_.threads) && !engine_is_owed;
+  pauses_engine_ = backlog >= kLongSendingBacklog && !engine_is_owed;
   if (!pauses_engine_) engine_ran_at_ = now;
   HoldBack();
-  return backlog >= FullBacklog(host_.threads) ? now + kLookAtBacklogEvery : kNever;
+  return backlog >= kLongSendingBacklog ? now + kLookAtBacklogEvery : kNever;
 }
 
 // What starved this node may follow the role, as a local application does. The role would then go back and forth.
@@ -182,16 +175,16 @@ void Policy::Batch() {
 
 void Policy::HoldBack() {
   using enum Pace::Requests;
-  const Duration full = FullBacklog(host_.threads), yield_at = full * 4 / 5;
+  constexpr Duration kRequestsYieldAt = 8ms;
   // Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
   constexpr size_t kRationOnFullLink = 2 * kKiB;
   const bool had_share = RequestsOverShare() >= 1;
   const bool link_holds_requests = had_share && commit_.link_fill >= 0.5;
   const Duration against_requests = had_share ? AnswersWait() : 0s;
   const bool log_is_full = DisksFill() >= 1 || commit_.gate_bytes >= kGateLimit;
-  pace_.requests = link_holds_requests || log_is_full || against_requests >= 2 * yield_at ? kOneReadNowAndThen
-                   : against_requests >= yield_at                                         ? kOneReadInTurn
-                                                                                          : kAll;
+  pace_.requests = link_holds_requests || log_is_full || against_requests >= 2 * kRequestsYieldAt ? kOneReadNowAndThen
+                   : against_requests >= kRequestsYieldAt                                         ? kOneReadInTurn
+                                                                                                  : kAll;
   pace_.request_ration = link_holds_requests ? kRationOnFullLink : SIZE_MAX;
 
   // Handshakes are answered at once, and would have all of the sending.
@@ -204,7 +197,8 @@ void Policy::HoldBack() {
   pace_.runs_engine = !saving_ && !pauses_engine_ && commit_.gate_bytes < 2 * kGateLimit;
   pace_.processes_packets = !saving_ && !log_is_full && !(commit_.packets_yield && commit_.link_fill >= 1);
   // What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
-  pace_.reads_input = !saving_ && backlog < (host_.threads_wait >= full / 2 ? full : 8 * kLongSendingBacklog);
+  pace_.reads_input =
+      !saving_ && backlog < (host_.threads_wait >= kLongSendingBacklog / 2 ? 1 : 8) * kLongSendingBacklog;
   // The link is always read, and peers that have timed out write to the standby. Their repeats alone can keep up the
   // backlog, and nothing else would ever be read (journal/repeats-in-an-overload.md).
   constexpr Duration kPeersTimeOut = 100ms;

@@ -24,7 +24,6 @@ struct HostLoad {
   Duration threads_wait{};   // for an I/O thread, to be read or to be sent
   Processor processor = Processor::kBusy;
   size_t wasted_memory = 0;  // by fragmentation
-  unsigned threads = 1;      // that share the traffic
 };
 
 // What waits inside a primary.

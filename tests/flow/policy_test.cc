@@ -177,20 +177,6 @@ TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
   EXPECT_EQ(policy_.allowance().wait, 10ms);
 }
 
-TEST_F(Load, ManyThreadsAreLeftALongerBacklogToSend) {
-  policy_.OnRequestsRead(kKiB);
-  host_ = {.unsent_packets = 2000, .threads_wait = 20ms, .threads = 6};
-  EXPECT_EQ(Run(20ms), 20);
-  EXPECT_TRUE(pace_.reads_input);
-  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
-  for (const auto& [threads, unsent_packets] : {std::pair{2U, 2000U}, {6, 3000}, {16, 3000}}) {
-    host_.threads = threads;
-    host_.unsent_packets = unsent_packets;
-    EXPECT_LE(Run(20ms), 1);
-    EXPECT_FALSE(pace_.reads_input);
-  }
-}
-
 TEST_F(Load, RelaysDoNotKeepTheOtherInputFromBeingRead) {
   host_ = {.unsent_packets = 2000, .threads_wait = 10ms};
   Run(90ms);

@@ -147,9 +147,6 @@ void Gateway::Wait(Instant due) {
   gathers_ = false;
   if (std::exchange(awaits_more_pings_, false) && loop_.Wait(std::min(due, Now() + kPingsGather), Urgency::kControl))
     return;
-  while (heed() == Urgency::kControl && Now() < due && pool_.Help()) {  // No input is read until more has been sent.
-    if (loop_.Wait(kLongAgo, Urgency::kControl)) return;
-  }
   loop_.Wait(due, heed());
 }
 
@@ -257,8 +254,7 @@ flow::HostLoad Gateway::MeasureLoad(Instant now) {
           .link_wait = connections_.Behind(Party::kMate, now),
           .threads_wait = peers_.WaitForThreads(now),
           .processor = cores_.Look(now),
-          .wasted_memory = MeasureWaste(now),
-          .threads = pool_.has_workers() ? pool_.threads() : 1};
+          .wasted_memory = MeasureWaste(now)};
 }
 
 // It matters only once much is held. What any process wastes is not the limit's to bear.

@@ -20,8 +20,7 @@ constexpr Duration kLongestSpinAtJoin = 200us;
 // What the loop does by itself in a turn, at least and at most.
 constexpr Duration kLoopsLeastWork = 50us;
 constexpr Duration kLoopsLongestWork = 1ms;
-// A loop that runs in real time can keep the workers from their cores. A job that does get steps may be behind so long
-// for each worker: the more there are, the less the loop adds, and the more of them wait for its next round meanwhile.
+// A loop that runs in real time can keep the workers from their cores.
 constexpr Duration kLagOfJob = 10ms;
 constexpr Duration kLongestStep = 5ms;
 constexpr Duration kLookForHangEvery = 25ms;
@@ -129,8 +128,7 @@ Instant Pool::Dispatch(Instant now, Instant spare_until) {
   for (Worker& worker : workers_) worker.in_step.HurryIfOlderThan(kLongestStep);
   Lock lock(mutex_);
   const auto lags = [&](const Job* job) {
-    return job->is_free() &&
-           (job->due_ < now - kLagOfJob || job->behind_since_ < now - std::ssize(workers_) * kLagOfJob);
+    return job->is_free() && std::min(job->due_, job->behind_since_) < now - kLagOfJob;
   };
   const auto has_nothing_to_do = [](const Worker& worker) { return worker.sleeps && worker.looks_at == kNever; };
   const bool must_work = !has_workers() || std::ranges::any_of(jobs_, lags);

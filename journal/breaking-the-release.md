@@ -7,11 +7,11 @@ A model that had written none of the product ran [the outside rig](../tests/prom
 
 **A busy primary waited 3.2 s for an answer that it had stopped reading.** We set out to break [the answers that outlast a switchover](site-loss-of-300-pairs.md#the-second-run-on-26448efd), with the new scenario `going-dark`, and found nothing in those.
 But once, a successor took 1.3 s to drop its dead standby, and 133 associations ended. We first blamed the arbiter's disk, wrongly: its log had no write in that time. Seventeen more faults on idle cores showed nothing.
-On crowded cores, and with a build that printed the witnesses' state, it came in 5 faults of 28. The log to the dead standby had filled, so the primary read no requests, and never saw the application's answer. It then waited out the handicap of eight times `suspect_after_ms`.
+On crowded cores, and with a build that printed the witnesses' state, it came in 6 faults of 28. The log to the dead standby had filled, so the primary read no requests, and never saw the application's answer. It then waited out the handicap of eight times `suspect_after_ms`.
 
 | from the switchover to the drop, on crowded cores | 0.3 to 0.7 s | 1.8 to 3.6 s |
 | --- | --- | --- |
-| before | 23 | 5 |
+| before | 22 | 6 |
 | with 49ff8a3d | 28 | 0 |
 
 **A frozen etcd that then died was missed for 18 s.** The gateways had learnt to wait 30 s for it, and their reads had been acknowledged, so `TCP_USER_TIMEOUT` had nothing to time. That came from reading the diff, and `frozen-etcd` plays it. With the keepalive of 90036df5 it is 1.0 s.

@@ -253,4 +253,4 @@ That tester changed the rig too. Another model checked the last two, and nobody 
 
 - A slow reader waits for its releases. Before, no release of part of a spool was ever confirmed, so no judge could have seen such a message come again.
 - `joins-a-backlog` has a disk that refuses writes. A disk that is merely full may never stall a WAL that overwrites its files, so it waited in vain. `joins-a-backlog-refusing` was the same, and is gone.
-- `export` waits until both disks have both spools, and passes over the export's new warning.
+- `export` waits until both disks have both spools, and passes over the export's new warning. Its `history` must end with the last epoch that a gateway has logged, since the polls once missed a takeover between two kills.

@@ -121,6 +121,7 @@ class Operators:
         words = site.hitless(node), "history", "--json", "--config", f"{site.dir}/config/{node}/hitless.toml"
         said = subprocess.run([*site.entering("app", "app"), *words], capture_output=True, text=True).stdout
         announced = re.findall(r"in epoch (\d+)", str(self.entry.get("said")))  # A poll may have missed the last.
+        announced += re.findall(r"Epoch (\d+) began", "".join(map(self.since_mark, site.boots)))
         if max(map(int, re.findall(r'"epoch": ?(\d+)', said)), default=0) != max([site.epoch(), *map(int, announced)]):
             self.wrong("history_wrong", said[-300:])
 

@@ -22,3 +22,17 @@ On the EPYC at 600,000/s, 9 s into three runs each, in MB:
 
 So nine tenths are in huge pages, for about 20 MB more. In the first run after, the pair fell behind and its buffers grew. The time that this saves was not measured by itself: see [the work for each message](work-for-each-message.md).
 We had expected a quarter of the computing, as `thp:always` once gave `pair_speed`. But on today's Xeon that setting made no difference there (1,496 ns against 1,451), and the EPYC gained far less in all.
+
+## Beside a real-time neighbour
+
+We kept one core busy with a `SCHED_FIFO` loop, to test another pair. A pair with 20,000 associations on *other* cores then had turns of 510 to 820 ms, on both nodes at once, and two needless takeovers in seven runs.
+The kernel's stacks showed `huge-pages` in `madvise_collapse` and `__lru_add_drain_all`, and the loop in `vm_mmap_pgoff`.
+The move holds the process's memory map while it waits for a kernel thread on every core that has pages to drain. Behind a real-time loop, that thread runs for 50 ms in each second. An ordinary busy program does not hold it up.
+
+It is open. With `transparent_hugepage=never` no move is made. No test shows it, since the loop would disturb every other test on the machine.
+
+| way out, none of them built | its catch |
+| --- | --- |
+| Stop for good after a move that took long. | That first one has already cost the takeover. |
+| Drain first, by a call that holds no lock, and leave out the move if that was slow. | The core can have new pages a moment later. |
+| Mark the memory `MADV_HUGEPAGE`, and leave the move to `khugepaged`, which drains before it locks. | It takes 16 MiB in 10 s by default. |

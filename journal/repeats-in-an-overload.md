@@ -73,6 +73,26 @@ The known stalls of the simulator are as they were: `slow-cores` failed 11 seeds
 A habit that was formed under the limit only repeats the limit, so two peers that began to flood together took 20 s to get the same. After 2.5 s of a limit only the habits from before it now count, and they fade in 20 s.
 The first 2.5 s are for a successor, which has no other habits. The unit test again demands equal shares after 3 s.
 
+## Half a core, measured again
+
+`tools/overload.py N --seconds 6 --cores 1 --peers 48 --workers 2`, at 0e21953c and 66e1f02e. Each entry is one run.
+
+| associations | of one core | offered, thousands a second | ended | longest gap, s |
+| --- | --- | --- | --- | --- |
+| 2,000 | half | 200 | 0 | 1.4 |
+| 7,000 | half | 200 | 0, 0 | 5.8, 6.2 |
+| 20,000 | all | 300 | 0, 0 | 10.4, 5.2 |
+| 20,000 | half | 100 | 140, 3, 137, 3, and over 160 in a run that we only sampled | 7.0 to 8.7 |
+| 7,000, and `realtime_priority=0` | half | 200 | 0 | 8.4 |
+| 20,000, and `realtime_priority=0` | half | 100 | 0, 0 | 6.8, 7.1 |
+
+Six more runs met [a real-time loop on another core](huge-pages.md#beside-a-real-time-neighbour), and ended 0 to 995 associations, some on a whole core.
+
+In real time the loop has only 37% of the core. It takes the thief for another gateway's loop, and keeps [the common rest](own-lateness.md#three-programs-on-one-core). The WAL's thread then ran for 2 to 9 ms a second and waited for 400.
+We took that for the cause, and gave it real time too. That run was one of the six, so it proves nothing, but the thread needed no more time than before, and the goodput was no better.
+
+We mended nothing. The peers send up to 190,000 packets a second, and usrsctp needs an answer in 0.7 s, which makes 28,000. By our estimate the system calls for those alone fill half a core. So the cure is the filter in the kernel, below.
+
 ## What stands in the way
 
 - **The floor.** Each of 20,000 associations needs an answer in 1.3 s, while the peers send ten packets for each such answer. With 70% of six cores stolen and cards, associations ended before the last change, and we have not run that since.

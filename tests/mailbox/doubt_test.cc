@@ -252,6 +252,48 @@ TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
   EXPECT_THAT(Read(), IsEmpty());
 }
 
+// The twin has opened the pair's spool, and waits for the owner, whose last report never comes.
+TEST_F(SilentOwner, ReleaseOfItsLastCopiesHoldsThoughItDiesAtOnce) {
+  const Bytes older = a().replica->log;
+  a().replica->Arrive(id, "two");
+  Run();
+  owner.silent = b().more_to_come = true;
+  ColdStart();
+  Application& twin = StartOwner({.auto_commit = false});
+  Wake();
+  Run(1200ms);
+  owner.Drain();
+  EndTheWait(older);
+  owner.Drain();
+  Run(600ms);
+  owner.Drain();
+  ASSERT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+  ASSERT_EQ(owner.core.ReleaseSpool(), Status::kOk);
+  for (int turn = 0; turn < 100 && owner.core.SpoolRelease() == Status::kTimedOut; ++turn) Run(1ms);
+  ASSERT_EQ(owner.core.SpoolRelease(), Status::kOk);
+  Kill(owner);
+  Run(2s);
+  application = &twin;
+  ASSERT_THAT(twin.Drain(), ElementsAre(StartsWith("spooled")));
+  EXPECT_THAT(Read(), Not(Contains("one")));
+}
+
+TEST_F(SilentOwner, DoubtsANoticeAgainThatItHadNotTakenBeforeAnotherSilence) {
+  const Bytes wal = WakeWithoutTheOldPrimary();
+  owner.Drain();
+  EndTheWait(wal);
+  ASSERT_TRUE(owner.core.readable());
+  owner.silent = true;
+  application = &StartOwner({.auto_commit = false});
+  Run(2s);
+  application->Drain();
+  ASSERT_THAT(Read(), Contains("unknown accepted"));
+  Release();
+  EXPECT_THAT(Wake(), IsEmpty());
+  Run(300ms);
+  EXPECT_THAT(owner.Drain(), ElementsAre("deposed"));
+}
+
 class OwnSpool : public SilentOwner {
  protected:
   // The owner has "one" and "two" in a spool of its own. While it is paused, its twin releases "one" from the pair's.
@@ -284,8 +326,10 @@ TEST_F(OwnSpool, LeavesOutWhatATwinReleasedThoughThatLineageHasEndedToo) {
   Run(2s);
   Wake();
   application = &owner;
-  Run(1s);
-  owner.Drain();
+  for (int turn = 0; turn < 3; ++turn) {
+    Run(1s);
+    owner.Drain();
+  }
   EXPECT_THAT(Read(), IsEmpty());
   b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
   b().more_to_come = false;

@@ -37,6 +37,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [where-the-time-goes](where-the-time-goes.md): The limit at ten pairs' load, and the phases of a power cut.
 - [repeats-in-an-overload](repeats-in-an-overload.md): Why a deep overload ended associations, what was the rig's fault, and the goodput beyond the capacity.
 - [rings-behind-the-firewall](rings-behind-the-firewall.md): The peers' packets arrive in shared memory, after the host's firewall.
+- [cards](cards.md): Why the peak stalled with the rig's cards, and a longer backlog of packets that was tried and removed.
 - [fewer-packets](fewer-packets.md): When a SACK goes alone, and what a packet costs the kernel.
 - [standby-fork](standby-fork.md): Snapshots in shards, and the standby's forks.
 - [gathering-syncs](gathering-syncs.md): Small batches share a sync.

@@ -76,6 +76,7 @@ That cause is inferred from the code, and the gain was not timed by itself. Afte
 
 With a busy loop on one of the primary's six cores, `ten=600` on the EPYC had no takeover, and a p99 of 109 ms. With 5% of the primary's cores stolen and 11% of the standby's, one run on the Xeon had a p99 of 912 ms.
 The last runs on the Xeon shared their cores with compilers of ordinary priority. At 600,000/s their p99 was 1.3 and 5.9 s, and the second carried only half. None had a takeover or a wrong message, and no association ended.
+Later counts showed that with stolen cores [the sending falls behind, and the fork waits no longer than usual](cards.md#a-stolen-core).
 
 ## What stands in the way
 

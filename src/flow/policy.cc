@@ -40,7 +40,6 @@ void Policy::OnRoleChanged() {
   work_ = {.messages = work_.messages, .sends = work_.sends};
   regulator_ = {};
   input_wait_ms_ = sends_owed_ = 0;
-  behind_for_ = 0s;
   OnCommitLoad({});
 }
 
@@ -112,9 +111,8 @@ double Policy::RequestsOverShare() const {
 }
 
 void Policy::Sample(Instant now) {
-  constexpr Duration kWaitMemory = 30ms, kOverloadLasts = 300ms;
+  constexpr Duration kWaitMemory = 30ms;
   const Duration passed = std::min<Duration>(now - std::exchange(sampled_at_, now), 1s);
-  const Duration step = std::min(passed, 2 * kSampleEvery);
   const HostLoad then = std::exchange(sampled_, host_);
   const auto rate = [&](double count, double before) {
     return std::max(count - before, 0.0) * 1000 / Milliseconds(passed);
@@ -134,11 +132,8 @@ void Policy::Sample(Instant now) {
   // Lingering spares only the cores, but under an allowance it also slows the peers that no window can.
   const Duration peers_wait = allowance().limits() ? wait : std::min(wait, AnswersWait());
   const Duration input_wait = std::min<Duration>(std::max(peers_wait, host_.requests_wait), 60ms);
-  // The backlog of a takeover, or of a slow sync, is soon worked off. Lingering would only add to its wait, and to the
-  // peers' timeouts (journal/cold-wal.md).
-  behind_for_ = std::clamp<Duration>(behind_for_ + (input_wait >= kLate ? step : -step), 0s, 2 * kOverloadLasts);
-  const bool is_overload = behind_for_ >= kOverloadLasts || allowance().limits();
-  input_wait_ms_ = std::lerp(is_overload ? Milliseconds(input_wait) : 0, input_wait_ms_, Kept(step, kWaitMemory));
+  input_wait_ms_ =
+      std::lerp(Milliseconds(input_wait), input_wait_ms_, Kept(std::min(passed, 2 * kSampleEvery), kWaitMemory));
   Batch();
 }
 

@@ -17,7 +17,7 @@ enum class Bottleneck { kProcessor, kLink, kDisks };
 //
 //  1. Applications wait. They have no timers, and share a wait evenly. Whatever a peer waits is added to its round
 //     trip, and its congestion window then holds back the busiest associations alone.
-//  2. If that lasts, output lingers, so that messages share packets. That too costs all the same, and adds capacity.
+//  2. Output lingers, so that messages share packets. That too costs everyone the same, and it adds capacity.
 //  3. Once applications are 100 ms behind, they get a send for each message, and the peers get an allowance.
 class Policy {
  public:
@@ -93,7 +93,6 @@ class Policy {
   double rate_ = 0;          // packets a second in the busier direction
   double sending_rate_ = 0;  // of those that have left
   double input_wait_ms_ = 0;
-  Duration behind_for_{};  // less the time for which input has kept up since
 
   Instant burst_at_ = kLongAgo;
   Instant handed_over_at_ = kLongAgo;

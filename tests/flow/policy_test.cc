@@ -117,16 +117,6 @@ TEST_F(Load, OutputLingersWhileInputIsBehindButNotUntilAPeerTimesOut) {
   EXPECT_EQ(pace_.linger, 25ms);
 }
 
-TEST_F(Load, OutputDoesNotLingerForABacklogThatIsSoonWorkedOff) {
-  for (int backlogs = 0; backlogs < 3; ++backlogs) {
-    host_.requests_wait = 90ms;
-    Run(250ms);
-    EXPECT_EQ(pace_.linger, 0s);
-    host_.requests_wait = 0ms;
-    Run(250ms);
-  }
-}
-
 TEST_F(Load, RequestsYieldToWaitingPacketsButKeepALittle) {
   host_.packets_wait = 30ms;
   Run(1ms);

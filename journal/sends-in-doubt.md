@@ -126,5 +126,9 @@ The claim works like Dekker's flags. The reader claims, and then looks for insta
 The log keeps up to 3 MB of names.
 
 **The test.** `LastCopiesHistory.*` plays random histories of three instances, and demands that each message and notice is kept exactly once, and never given after that.
+The first mend failed 3 of some 12,000, and the second none of 20,000. Three of eight planted bugs survived the 300 that `make test` plays, so those three have scripts. The histories have no workers and no takeover, which the simulator and the outside check cover.
+
+An outside tester's storms then showed two things that we left. A worker that was deposed before its commit threw away notices that need no commit, as the guide had told it to; the guide now excepts those.
+And a woken owner can get a gateway's `Down`, unflagged, that its twin has committed. It would otherwise get the library's `Down` for that association.
 
 **What is left** are limits: what a silent instance has in hand, [a lost send that two workers have](limits.md#two-workers-both-get-a-lost-sends-notice), and [a sleep that is longer than the pair's memory](limits.md#an-instance-sleeps-for-longer-than-the-pair-remembers).

@@ -105,6 +105,10 @@ bool Bridge::Adopt(const client::Up& up) {
 
 void Bridge::WatchBackend() {
   if (!backend_.is_up()) return;
+  if (moves_ != 0 && IsPast(backend_.opened_at + kMoveHasHeldAfter)) {
+    moves_ = 0;
+    is_changed_ = true;
+  }
   const Leaving due = chosen_->died_at > backend_.opened_at                      ? Leaving::kDead
                       : chosen_->sheds_peers() && ending_ == exec::Ending::kNone ? Leaving::kAsked
                                                                                  : Leaving::kNo;
@@ -132,7 +136,8 @@ Bridge::Fate Bridge::JudgeEnd() {
   if (leaving_ == Leaving::kAsked && reason == kShutdown) return Fate::kLeft;
   if (!IsPast(settled_at)) return Fate::kUndecided;
   if (leaving_ != Leaving::kNo) return Fate::kLost;
-  if (reason == kShutdown && ending_ != exec::Ending::kNone) return Fate::kClosed;
+  // The peer's close may have crossed a death, which matters only for the copies.
+  if (reason == kShutdown && ending_ != exec::Ending::kNone && !backend_.has_copies) return Fate::kClosed;
   // An application's abort has a cause (RFC 9260, 9.1). One without is from a stack that has forgotten the association.
   // Our own has no answer, so the backend may have died just before it, with messages unread.
   const bool may_be_meant = reason == kShutdown || reason == kApplicationAborted ||
@@ -174,8 +179,7 @@ void Bridge::OnBackendGone(Fate fate) {
   const bool reads_all = fate == Fate::kClosed && reason != client::CloseReason::kPeerAborted &&
                          (reason == client::CloseReason::kShutdown || chosen_->check.HasStoodSince(backend_.id));
   if (backend_.has_copies && !reads_all) shared_.copies.NoteLost(backend_.id);
-  const bool has_held = shared_.now >= backend_.opened_at + kMoveHasHeldAfter;
-  moves_ = (has_held ? 0 : moves_) + (fate == Fate::kLost ? 1 : 0);
+  if (fate == Fate::kLost) ++moves_;
   if (fate == Fate::kClosed && ending_ == exec::Ending::kNone)
     ending_ = reason == client::CloseReason::kShutdown ? exec::Ending::kShutdown : exec::Ending::kAbort;
   backend_ = {};

@@ -60,6 +60,13 @@ class Bridges : public ::testing::Test, client::Transport, Random, EventLog {
   void EndLeg(Bridge& bridge) {
     bridge.OnEvent(bridge.backend_leg(), {.what = client::Down{bridge.backend_leg()}, .sequence = ++last_tsn_});
   }
+  void TakeOver(Bridge& bridge) {
+    Bytes stored;
+    Encoder{stored}(bridge);
+    const std::unique_ptr<Bridge> loaded = Bridge::Load(shared_, stored);
+    std::destroy_at(&bridge);
+    std::construct_at(&bridge, std::move(*loaded));
+  }
   void EndCheck() { backends.OnDown({backends.Named("one").check.association()}); }
   bool IsClosed(Association leg) const {
     return std::ranges::any_of(batch.requests(), [&](const auto& each) {
@@ -242,6 +249,34 @@ TEST_F(Bridges, BackendThatRejectsChecksIsBelievedOnlyIfItRepeatsAClose) {
     ASSERT_EQ(IsClosed(bridge.peer()), is_believed);
     EXPECT_EQ(read.back(), std::pair(&bridge, kActive));
   }
+}
+
+// The kernel of a killed program acknowledges what still comes, and completes the SHUTDOWN.
+TEST_F(Bridges, BackendThatDiesAsItsPeerClosesKeepsTheCopies) {
+  for (const bool dies : {false, true}) {
+    Bridge& bridge = OpenActive();
+    Exchange(bridge, Saying(kData));
+    const uint32_t run = copies.position().run;
+    bridge.OnEvent(bridge.peer(), {.what = client::Down{bridge.peer()}});
+    Run(1ms);
+    EndLeg(bridge);
+    if (dies) EndCheck();
+    Run(110ms);
+    ASSERT_TRUE(bridge.is_over());
+    EXPECT_EQ(copies.position().run != run, dies) << "The copies are not listed.";
+  }
+}
+
+TEST_F(Bridges, MoveThatHasHeldIsForgottenThoughATakeoverFollows) {
+  Bridge& bridge = OpenActive();
+  for (int deaths = 0; deaths < 3; ++deaths) {
+    EndCheck();
+    EndLeg(bridge);
+    Run(11s);
+    ASSERT_FALSE(IsClosed(bridge.peer())) << "The peer is closed.";
+    TakeOver(bridge);
+  }
+  EXPECT_EQ(counters.peers_moved, 3);
 }
 
 TEST_F(Bridges, RequestWithAnEndlessKeyTakesNoPlaceInTheTable) {

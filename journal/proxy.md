@@ -92,6 +92,15 @@ That is the cheaper mistake. A close that is taken for a death costs a replay, a
 The simulator's backends now reject checks in a quarter of the seeds. That showed a loss in 1 seed of 5,600: a peer aborted, its backend had just lost power, and it was back before we asked. Our own abort now lists the copies too unless the check has stood.
 What is left: if a backend without a kernel's SCTP dies and is back within 100 ms of a peer's abort, its check has not yet noticed, and that peer's unread messages are not listed.
 
+### Two finds of the last proofs
+
+**A peer's close hid its backend's death** (`--class proxy --seed 4400003506`, 1 of 4,000). The backend was killed while messages were on their way. Its kernel acknowledged them, its ABORT was lost, and it completed its SHUTDOWN.
+The peer had ended its own association meanwhile, and a SHUTDOWN after that was believed without the check. So those messages were neither read nor listed. Now only a leg without copies is spared the check.
+The price is one handshake for the closes of each 100 ms, and a list that may be needless if a backend has just closed its check or refuses associations.
+
+**A takeover made deaths count as being in a row** (`proxied.py --transport ip --seed 4102`). Three kills came 12 s apart, and the primary failed at each, so 14 peers were closed as the likely cause.
+The count of moves was cleared only at the next death, by a timer that each successor begins anew. It is now cleared, and saved, as soon as a move has held for 10 s. Takeovers that are less than 10 s apart can still keep it up.
+
 ### A paused standby's late refusal
 
 A standby that was paused for 1.2 s sent the refusal of an INIT after the primary had accepted its repeat, which has the same tag. The peer took that ABORT.

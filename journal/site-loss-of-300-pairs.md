@@ -121,3 +121,7 @@ Seconds until all are protected, with 100 pairs and all of etcd on one core, whi
 
 The last gained nothing, and is gone. At that load etcd is 55% busy at rest, so little is left for a herd.
 With 50 pairs 0e21953c needed 5, 15 and 15 s, and with 100 pairs on three cores 5, 10 and 17 s. With 80 pairs on one core it did not recover from the return, but its gateways were short of cores too.
+
+## The fourth run
+
+**The question** is that of the third, on d014094f. The gateways now start only after the passwords are on.

@@ -5,8 +5,8 @@ One machine cannot say: it carries 300 pairs only with five associations each, a
 So: on separate machines with cores to spare, do 300 pairs of 2,000 associations, on three members of etcd with passwords, roll from 8d79fdb8 without a dropped call,
 lose the site that has all the primaries and etcd's leader with no wait over 1.5 s, and say "protected" within a minute of its return?
 
-**The answer so far.** Most stalls go with the hosts. Two faults were ours, and are mended: the site's return swamped etcd for good, and a successor waited 2 s for a predecessor that had given way and died.
-No run has yet met the 1.5 s.
+**The answer.** In the last run no association ended at the cut, nothing was lost, the roll dropped no call, and all were protected 13 s after the return. **But 16 pairs waited over 1.5 s, and no run has met that limit.**
+Those stalls go with the time that the hosts took away. Three faults were ours, and are mended: a swamped etcd stayed so, in two ways, and a successor waited 2 s for a predecessor that had given way and died.
 
 ## The rig
 
@@ -86,7 +86,7 @@ One pair at the rated load was up to 122 s behind from the roll on. Its peers' m
 
 **The 11 pairs were our fault.** The site went dark unevenly, and their primaries lost the peers a moment before the link. So they gave way by a switchover, and then fell silent. Each successor took 2.0 to 2.3 s to drop its new standby, and served nobody meanwhile.
 That is five times `suspect_after_ms`, the handicap of a node that no peer has answered. The peers can be asked only under the lease, which it had had as the standby, but a change of role forgot their answers.
-They now stand for as long as the same silence lasts, and a standby that the record has named primary goes on asking: `Pair.PeersAnswerOutlastsASwitchoverFromAPrimaryThatFallsSilent`. **That has not run on the fleet.**
+They now stand for as long as the same silence lasts, and a standby that the record has named primary goes on asking: `Pair.PeersAnswerOutlastsASwitchoverFromAPrimaryThatFallsSilent`.
 
 A twelfth pair had the same history, and only stalled. Of the 10 other pairs over 1.5 s at the cut, five shared one gateways' machine, which lost up to 66% of a second. Nobody has traced the rest.
 
@@ -125,3 +125,21 @@ With 50 pairs 0e21953c needed 5, 15 and 15 s, and with 100 pairs on three cores 
 ## The fourth run
 
 **The question** is that of the third, on d014094f. The gateways now start only after the passwords are on.
+
+The host took 17% from the median machine, and 63% from the worst. etcd's second member lost 47% during the roll.
+
+| | |
+| --- | --- |
+| messages; lost, repeated or out of order | 79 million; none |
+| the roll | No call dropped. `drain` refused on 64 of the 600 machines, since etcd was briefly out of reach, and those stayed at 8d79fdb8. So 268 primaries were in the lost site. |
+| takeover, from the order to cut: median, worst | 1.38 s, 1.88 s; the order took 2.1 s to reach every machine |
+| worst wait at the cut: median, nine in ten, worst | 0.78 s, 1.33 s, 3.2 s; **16 pairs were over 1.5 s** |
+| associations that ended at the cut or later | **none** |
+| protected after the return | all, in 9 to 13 s |
+
+**So the calls are kept, and the herd drains three times as fast. The 1.5 s are still missed.** The 14 quiet pairs among the 16 had their survivors on six machines. Each of those lost 47 to 68% of a second just after the cut, which puts them among the ten worst of 60; the median lost 25%.
+So we put those stalls down to the hosts. The other two were at the rated load, and waited 2.0 and 2.4 s.
+
+Two pairs lost 320 associations while 8d79fdb8 was dialled, before the load began. They shared both machines, which lost up to 66% of a second.
+Twelve pairs waited over 1.5 s during the roll. For two of them, at the rated load, it was 18 and 20 s, and their peers' machines lost up to 79%.
+In six pairs the judge saw DATA or SACKs from a machine that had just ceased to be the primary; in the second run it was 14. The capture stands at the peers, behind the tunnel's queue, and we take those for packets on their way. We did not trace them.

@@ -21,6 +21,19 @@ On an idle EPYC with whole-program optimisation it is now 8.3 with the workers a
 
 A heartbeat still gets its turn at once if the fence would close within three intervals. So the lease's least margin is what it was at the worst phase of the two machines' heartbeats.
 
+## Half the wake-ups, and a twentieth of the time
+
+| change | wake-ups a second, before and after |
+| --- | --- |
+| A polled packet, and a heartbeat that brings only the outcomes of probes, wait for the next tick. | the loop's: 980, and 850 to 940 |
+| After two pings in a row the loop reads the next ones together, 0.5 ms later. A request that comes just then waits as long. | the loop's: 850 to 940, and 490 |
+| The backup threads look after 2⅛ intervals and not after two, when the loop's second heartbeat was just about to leave. | each one's: 225, and 127 |
+
+On the busy Xeon the primary took 9.6 and 9.4% of a core with all three, against 9.9 and 10.2. The first two cannot be told apart in that noise, and the third saves 0.15.
+We had expected 15%. But a wake-up that follows another finds warm caches, and costs about 10 µs. The tick after a sleep of 4 ms costs 170, and huge pages for the code or the heap do not change that.
+
+The figure depends on the peers too. These are truly idle. The drill's `tuned` peers send about 3,000 heartbeats a second, and with those and 20 messages a second the primary takes 16% of a core on the Xeon and 23% on the EPYC, a quarter of it for sending the answers.
+
 ## Options that were not built
 
 | option | why not |

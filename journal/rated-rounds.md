@@ -38,6 +38,37 @@ One profile at rounds of 1 ms, from before the packets and the loop were made ch
 
 By the first table a round costs about 0.4 ms whatever it carries, and a message 12 µs. So 15 µs need rounds of 2 ms, unless the round gets cheaper.
 
+## A second look at the round
+
+These are runs of 8 s on another EPYC, at a300b03f. The rated load kept the loop 88% busy there, the pool 13% and the WAL's writer 13%. The same build takes 11 to 12 µs a message on our Xeon, with the loop 60% busy.
+
+| | µs a message | p50, ms | p99 |
+| --- | --- | --- | --- |
+| **as it is** | 19.7, 20.3 | 2.93, 3.10 | 5.50, 5.64 |
+| the same for 25 s | 19.6 | 2.95 | 5.34 |
+| the code in huge pages | 21.0 | 3.32 | 6.01 |
+| the heap too | 19.4, 19.7 | 3.01, 3.03 | 5.57, 5.62 |
+| no pool | 18.4 | 4.12 | 8.39 |
+| nothing wakes the loop, which looks twice in a round | 20.6 | 3.79 | 6.93 |
+| the same, with rounds of 1,300 µs | 19.1 | 4.34 | 7.26 |
+| it looks only at rounds, of 800 µs | 21.5 | 3.84 | 6.67 |
+
+We had guessed that misses of the TLB made a round dear, and then that the loop's wake-ups did. Neither does: that loop sleeps only 800 times a second. And the run of 25 s shows that the WAL's first life is not all that keeps the p99 over 5 ms.
+The kernel has 58% of the time. Sending the packets takes 24%, at 6.6 µs each, and to wake a thread on another core costs the waker about 20 µs. Both are several times what the Xeon needs, since each is an exit from the virtual machine.
+About a fifth of every figure with `cards` is the rig's own timer, which takes 21% of a core there without any packet, and is charged to whichever thread runs. Without it a message would take about 16 µs (computed).
+
+**One change is promising, and is not in the product.** A round first gives a turn to what the standby has acknowledged, and then reads the load. Instead it could read the load, look once more for the standby and the disk, and make one turn for all.
+That is `Wait(kLongAgo, kControl)` and `Dispatch` at the end of `Gateway::TakeInput`, with no `release`. Cells are µs a message, and the p50 in ms.
+
+| | Xeon, 90,000/s on two busy cores | EPYC, with 12 s stolen in 28 |
+| --- | --- | --- |
+| as it is | 10.9, 3.19; 10.7, 3.20 | 21.8, 3.79 |
+| with the second look | 10.2, 3.00; 10.1, 2.69 | 21.3, 3.64 |
+| and without the first turn | 10.6, 2.97; 9.7, 2.30 | 19.9, 3.53 |
+
+No p99 of these runs can be trusted: the EPYC's were 6.9, 7.9 and 25 ms, and its host spoilt twelve more runs by stealing 250 to 430 s in each 30.
+The change also lets a command or the link be handled while packets have been dealt to the shards and not yet settled. Nothing does so today, so it needs a proof of its own.
+
 ## What is left
 
 - The WAL's sync could be one sleep and not three, if the stream's blocks and the parity were submitted together. By the profile that would save 0.7 µs.

@@ -99,10 +99,22 @@ Half is within reach only if the program's own work takes as long as the other t
 
 ## Lines of the log go through shared memory
 
-The 35% were another method, and no regression: run alike, 8d79fdb8 and today's code give the same. The AMF's eight lines for a message are the whole cost. With its log file each message waits for the pair. Without that file, each line still stopped in the filter.
+The 35% were another method, and no regression: run alike, 8d79fdb8 has 3 to 9% too. The AMF's eight lines for a message are the whole cost. With its log file each message waits for the pair. Without that file, each line still stopped in the filter.
 
 So the library now posts a short write to standard error in a ring (`exec/posted_output.h`), with the value of `steps` as its mark. It also stands in front of `fputs`, `fwrite` and `fprintf`, since stdio's own writes never pass it.
 The filter stays behind all of that. A write that is too long, or finds the ring full or in use, stops there as before, and the sidecar empties the ring before it looks at any call.
+
+The generator sends NG Setup and then 4,000 such Initial UE Messages, or 1,000 with the log file, and checks each answer. The local socket is a Unix one behind a preloaded shim, since that kernel has no SCTP.
+These are messages a second with 256 open, under `hitless exec` and then over the local socket, on four or six cores of a busy Xeon with one shared disk. Standard error is a file. Each run lasts about a second, and none is left out but a first series with the log file, which counted the AMF's own repeats as answers.
+
+| the AMF logs to | 8d79fdb8 | before this change | after it |
+| --- | --- | --- | --- |
+| standard error | 2,868 of 8,948; 2,270 of 8,304; 2,256 of 6,048 | 2,577 of 11,298 | **10,797 of 10,676; 7,911 of 9,467; 4,772 of 9,163** |
+| the same, with only 16 open | 1,933; 1,757; 1,289 | 1,378 | 1,061; 1,867; 1,828 |
+| a file too, as it is shipped | 753 of 8,728; 305 of 9,302 | | 443 of 9,331; 223 of 7,072; with 16 open, 142 of 10,886 |
+
+**So half is reached without the log file, at 52 to 101%, and missed with it.** With 16 open, the way through two gateways' commits sets the rate. The last row follows the disk, and its runs cannot show whether 3.0.0 is slower there.
+A whole registration also writes to the AMF's HTTP interfaces, and each such write still waits for the pair. That was not measured.
 
 | option | outcome |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Breaking 3.0.0 before its release
 
 A model that had written none of the product ran [the outside rig](../tests/promises/README.md) while the last changes landed, and then on the last commit.
-**It found two delays, of which one dropped calls. Both are mended. No run lost a message, or repeated one after a confirmed commit or release.**
+**It found two delays, of which one dropped calls. Both are mended. No run lost a confirmed message.** One, on an earlier commit, gave a starved reader a message that another had released, which we take for a known limit. [Every run is listed](runs-of-d014094f.md).
 
 ## The finds
 

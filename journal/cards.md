@@ -54,7 +54,8 @@ The commit "Try a longer backlog of packets for many threads" (64e46b3a) has thr
 3. The loop sends when it may not read, and otherwise only once a queue has been behind for 10 ms for each worker.
 
 Each cell is one run: the thousands a second that were carried on average, and the p99 in ms. The slow start makes the average four fifths of the full rate. Runs that the host or a neighbour spoilt are in brackets.
-The trials of the first three rows had switches that scaled the handshakes' limits too, and a lag of 100 ms.
+The trials of the first three rows had switches that scaled the handshakes' limits too, and a lag of 100 ms. In their last column a routine SACK's delay also did not shrink with the wait.
+The fourth row ran [beside a real-time spinner](huge-pages.md#beside-a-real-time-neighbour), which stopped the loops for over half a second at a time. Its last two runs ended 43 and 68 associations, from before the load began, and one with change 3 alone ended 317. We kept none of them, and blame that spinner on the evidence of a like run.
 
 | | as it is | 1 | 1 and 2 | 1 and 3 | all three |
 | --- | --- | --- | --- | --- | --- |
@@ -65,8 +66,9 @@ The trials of the first three rows had switches that scaled the handshakes' limi
 | Xeon, `ten=850,ip`, of 680 | 678; 83 | | | | 678; 646, and 678; 213 |
 | Xeon, `ten=600,cut,cards,ip`: worst wait | 324 | | | | 354 |
 
-So with cards it raises what is carried, and without them it only lengthens the wait. Then changes 1 and 2, with the longer lag but without the loop's sending, failed `ten=600,cut,ip` on the EPYC in seven runs of seven, with 831 ms and more.
-The busiest peers stayed behind after the cut. We take it that a standing backlog lengthens their round trip, and their windows grow by only a packet in each. That build had other new changes too.
+So with cards it raises what is carried, and without them it only lengthens the wait. Then changes 1 and 2, with the longer lag but without the loop's sending, failed `ten=600,cut,ip` on the EPYC in seven runs of seven: 1,086, 831, 3,024, 1,201, 1,036, and on a busy host 6,139 and 6,282 ms.
+Without them it was 728, 560, 434, 385 and 417.
+The busiest peers stayed behind after the cut. We take it that a standing backlog lengthens their round trip, and their windows grow by only a packet in each. Both builds had a later start of the linger, which was also removed, and the first had trials of the WAL. All three changes together were never played through that cut.
 
 **The longer lag was in the product by itself for fifteen minutes,** which was a mistake: over IP the loop's sending is a third of its time, and only the other changes give that back.
 
@@ -89,7 +91,7 @@ On the Xeon, sixteen shards left a fork as long as it was, at 1.65 times its tas
 
 We had taken it that [the fork waits for the stolen core](work-for-each-message.md#the-pool). Five runs in which the host took 8 to 22% of the primary's cores do not bear that out.
 The loop waited at the join for 80 to 103 ms in each second, as it does when nothing is stolen. But a step of a job took 290 to 500 µs in place of 210, and the engine was paused for the sending in three turns of four.
-Those runs carried 190,000 to 370,000/s. We did not find why sending slows by more than is stolen.
+Those runs carried 190,000 to 370,000/s on average, and four had the longer backlog. We did not find why sending slows by more than is stolen.
 
 ## What stands in the way
 

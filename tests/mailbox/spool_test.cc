@@ -469,6 +469,25 @@ TEST_F(Spools, FailedWriteThatCouldNotBeRemovedSpoilsNoLaterOne) {
   EXPECT_EQ(status, Status::kEndOfSpool);
 }
 
+// The mate's copy would mend it.
+TEST_F(Spools, FailedWriteThatCouldNotBeRemovedLeavesNothingInTheOnlyCopy) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  machines_are_apart = true;
+  const auto size_after_a_write = [&](bool fails_at_first) {
+    Reboot(0);
+    a().folder = {};
+    a().folder.full = a().folder.unremovable = fails_at_first;
+    a().Spool(now, kFirst, {1}, wal, /*exact=*/true);
+    Run(600ms);
+    a().folder.full = a().folder.unremovable = false;
+    Run(5s);
+    EXPECT_EQ(a().spools().at(0).state, spool::State::kOnDisk);
+    return a().folder.files.at(spool::FileName(a().spools().at(0).id)).size();
+  };
+  EXPECT_EQ(size_after_a_write(true), size_after_a_write(false));
+}
+
 TEST_F(Spools, FailedReleaseThatCouldNotBeRemovedSpoilsNoLaterOne) {
   const Bytes wal = Strand({"one", "two", "three"});
   Lose();

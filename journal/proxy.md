@@ -136,7 +136,7 @@ Seed 2112 fails in the simulator's own backend, which takes a late cookie of its
 | 220,000, 6 | 80 | 2,013 | 17 |
 
 The worst stalls at a power cut at 60,000 were 134, 217 and 241 ms (3,583 and 4,881). The first of those two had a quarter of its cores stolen. The second had 2% in the part that was watched, so **it is not explained.** Nor is one run at 30,000 with a median of 1.7 s.
-Five more cuts on the shared machine, beside other work, stalled for 251, 252, 479, 572 and 1,401 ms, and lost nothing. So four cores leave too little reserve.
+Five more cuts on the shared machine, beside other work, stalled for 251, 252, 479, 572 and 1,401 ms, and lost nothing. We took it that four cores leave too little reserve, [wrongly](#the-long-stalls-were-a-healthy-backend-that-seemed-to-refuse) at least for the idle machine.
 Two runs never ended, with messages missing, while the host stole much. A pause of 1.5 s of both gateways gave the same picture here: the carrier peers abort, and the drill does not count what the proxy lists. No association that lived lacked a message.
 
 The plain relay (`proxy=N,baseline`) has one receiving thread. It carries 15,000 a second with a p99 of 1.2 ms and 41 µs a message, and collapsed at 20,000 in three runs of three. At 10,000 it takes 52 µs and 1.1 ms, and the proxy 79 µs and 5.9 ms. Those two rates ran on the shared machine.
@@ -207,16 +207,19 @@ They could name the bytes that the log already has, in place of repeating them. 
 
 ### What must hold
 
+The proofs are of a9be1ab4, on the shared machine. The speed is of the idle one, with this page's changes but before the last ones to the loop and the proxy.
+
 | must hold | verdict |
 | --- | --- |
-| osmo-stp, freeDiameterd and Kamailio through a power cut, a switchover and a kill | **Held:** `proxy_servers`. |
-| Two AMFs of Open5GS, with UERANSIM | **Held:** 36 of 36 UEs on one NG Setup, in one run. |
-| `tests/promises` judges both legs, and the drill has a workload | **Held:** `proxied.py` passed over UDP. Over IP its one finding was the last message of a killed backend, which that had sent and not yet logged. |
-| The rated load with a p99 under 10 ms | **Missed:** 15 to 28 ms. It holds at a third of that load. |
-| Under 500 ms through a power cut | **Missed:** it held in three runs of five on each machine. |
-| The highest rate, and the cost | 140,000 a second on six cores, and 180,000 in one run of two. The plain relay's is below 20,000. |
-| A newcomer has a pool in ten minutes | **Not run** with a newcomer. `test_pools.py` begins at `hitless init`. |
-| A bad pool is refused with its line and the remedy | **Held,** for 28 variants of the file and 26 mistakes by hand. A backend on the loopback was accepted, and one remedy named the wrong table; both are mended. A subnet's broadcast address is still accepted. |
+| osmo-stp, freeDiameterd and Kamailio through a power cut, a switchover and a kill | **Held:** `proxy_servers`, with stalls of up to 0.36 s. |
+| Two AMFs of Open5GS on Linux's SCTP, with UERANSIM | **Held:** 36 of 36 UEs on one NG Setup, through two power cuts, two switchovers and a kill, as in two runs just before. UERANSIM ignores the Reset, so the kill cost three UEs 3.3 s, and one that it caught amid its registration 25 s. Open5GS had one change, a new HTTP connection for each request to its core, since Debian's curl fails to reuse them. |
+| `tests/promises` judges both legs, and the drill has a workload | **Held:** `proxied.py` with seed 4101 over UDP, and 4102 over IP. The second had failed before [its mend](#two-finds-of-the-last-proofs). |
+| The simulator | 2,999 of 3,000 seeds of `--class proxy` from 4400002000 pass. Seed 4400004753 fails as 2112 did, in the simulator's own backend. |
+| The rated load with a p99 under 10 ms | **Missed:** [about 15 ms](#where-the-10-ms-go), and 21 before. It held at a third of that load. |
+| Under 500 ms through a power cut | **Held** in twelve runs of twelve, with 133 to 277 ms. Only two of them had today's settings, with 135 and 251 ms. The others varied the rounds, the compaction or the copies. |
+| The highest rate, and the cost | 140,000 a second on six cores, and 180,000 in one run of two, [at c944c324](#speed). The plain relay's is below 20,000. A message costs 34 to 35 µs at the rated load. |
+| A newcomer has a pool in ten minutes | [The commands hold](newcomers-trial.md), but no person was timed. |
+| A bad pool is refused with its line and the remedy | **Held.** Of 29 variants of a pool's file, 12 gave the same result, and 17 were refused with their line. The broadcast address of a `service` network is refused. That of a network behind a router cannot be known, and its backend is only reported as down. |
 
 ### The tests that had changed
 

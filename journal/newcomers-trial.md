@@ -73,3 +73,8 @@ These are left:
 
 We wrote two configurations, two key files and an inventory again in 88 ways, such as with CRLF, a byte order mark, stray spaces or other scripts. None was misread.
 Those that were refused had wrong values, were empty, or were not TOML (bare CR, a no-break space, a Markdown fence), and each message of the configuration had its line.
+
+## The last repeat
+
+With the packages of b09a9b16, whose product is that of d014094f, `tests/fresh/follow_proxy_guide.py` passed: the pool was healthy 36 s after the first command on a full host, and 100 messages came back once and in order through a power cut.
+The recipes and the upgrade were not repeated with those packages, for lack of cores.

@@ -279,6 +279,18 @@ TEST_F(Bridges, MoveThatHasHeldIsForgottenThoughATakeoverFollows) {
   EXPECT_EQ(counters.peers_moved, 3);
 }
 
+TEST_F(Bridges, KnownBugMoveThatHasHeldIsForgottenThoughTakeoversDivideItsTime) {
+  Bridge& bridge = OpenActive();
+  for (int deaths = 0; deaths < 3; ++deaths) {
+    EndCheck();
+    EndLeg(bridge);
+    Run(6s);
+    TakeOver(bridge);
+    Run(6s);
+  }
+  EXPECT_EQ(counters.peers_moved, 3) << "Each successor counts the 10 s of a move anew.";
+}
+
 TEST_F(Bridges, RequestWithAnEndlessKeyTakesNoPlaceInTheTable) {
   Bridge& bridge = Open();
   const auto request = [](size_t size) { return "X SIP/2.0\r\ncseq:1\r\ni:" + std::string(size, 'x'); };

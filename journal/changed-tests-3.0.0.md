@@ -254,3 +254,8 @@ That tester changed the rig too. Another model checked the last two, and nobody 
 - A slow reader waits for its releases. Before, no release of part of a spool was ever confirmed, so no judge could have seen such a message come again.
 - `joins-a-backlog` has a disk that refuses writes. A disk that is merely full may never stall a WAL that overwrites its files, so it waited in vain. `joins-a-backlog-refusing` was the same, and is gone.
 - `export` waits until both disks have both spools, and passes over the export's new warning. Its `history` must end with the last epoch that a gateway has logged, since the polls once missed a takeover between two kills.
+
+## The mutants of the data path
+
+Nobody else has checked these. `fence-lets-input-be-taken-ahead` and `former-store-makes-a-spool-exact` now name a new unit test in place of a suite that missed them, and `wal-is-not-synced` no longer names `drills/last-machine`, which missed it.
+No test was removed or loosened; [the reasons](must-holds-of-the-data-path.md#the-mutants) are with the runs. `sim.known_bug_some_peers_under_load` is now an ordinary test, with the same seed.

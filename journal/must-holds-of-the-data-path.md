@@ -1,6 +1,6 @@
 # What the data path must hold, and whether it does
 
-The pair rolls from 8d79fdb8 under load, the sanitizers have found nothing, and 30 minutes with every core busy had no takeover.
+The pair rolls from 8d79fdb8 under load, the sanitizers have found one overflow, and 30 minutes with every core busy had no takeover.
 **A real-time neighbour on one core can cause one.** The workloads ran only at a twentieth of their scale, where some miss their limits of time. The mutants have not all run, and the known stalls remain.
 
 d014094f is the last commit that changed the product. Throughout, the machine had about four times as much work as cores, and builds of low priority shared the cores of each long run. So no time here is a measurement.
@@ -40,15 +40,19 @@ We had kept no logs of the three. `two-networks` and `two-sites` ran once more, 
 
 ## AddressSanitizer and UndefinedBehaviorSanitizer
 
-Neither reported anything. The build is 0e21953c, unless a row says otherwise.
+**They found one bug, which is open.** A single gateway's `confirmed_at()` is `kNever`, and `Barrier::Pass` notes a refusal at that time. `ForgetRefusals` adds 4 s to it, which overflows.
+In an ordinary build the sum should wrap, so that the refusal is forgotten at once, and a late one can end the retry's association. A pair is not concerned. The cure is to note the refusal at the time of the turn.
+Until then, a test of the `sanitizers` preset fails if a single gateway refuses an INIT in it. The build is 0e21953c, unless a row says otherwise.
 
 | what | outcome |
 | --- | --- |
-| 2,332 unit tests of `base`, `wire`, `flow`, `health`, `aside`, `replication`, `transport`, `proxy`, `replay`, `sctp`, `exec_sidecar`, `mailbox` and `node` | Passed. Those of `pair` did not finish in time. |
+| 2,739 unit tests of `base`, `wire`, `flow`, `health`, `aside`, `replication`, `transport`, `proxy`, `replay`, `sctp`, `exec_sidecar`, `mailbox`, `node` and `pair` | Passed. |
 | 400 seeds from 7100000 with `--shards`, and 400 from 7110000 without | Passed. |
 | With `--shards`, 60 seeds of `proxy`, and 40 each of `spools`, `spares`, `crews`, `relays`, `storms`, `medley`, `disks` and `rejoin` | 379 passed. `disks` 7120010 is killed after 30 s of processor time. It passes in 2 s in an ordinary build. |
 | 14 drills of `tests/drills`, with `threads=4` and `always_parallel=true`; and `drills/proxy`, `workers` and `io_threads` as they are | Passed. |
 | `exec_fence`, `client_sockets`, `exec_sockets/tools`, `exec_pair/start` and `exec_pair/commits` | Passed. `exec_pair/receipts` was cut off by our limit of time. `drills/exec` lacked a program that the target `programs` now builds. |
+| d014094f, from seed 7200000: 40 seeds and 10 of `proxy` with `--shards`, and 10 of `spools` | 59 passed. **`proxy` 7200004 shows the overflow.** |
+| d014094f: the drills `power-off`, `proxy` and `workers`, with four threads | No report, and nothing lost. **All three failed** by waits of 7 to 12 s: we had put them on two cores together. |
 
 The other tests of `hitless exec`, and those of `host`, `cli` and `operations`, have not run under them.
 

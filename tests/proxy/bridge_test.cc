@@ -279,6 +279,7 @@ TEST_F(Bridges, MoveThatHasHeldIsForgottenThoughATakeoverFollows) {
   EXPECT_EQ(counters.peers_moved, 3);
 }
 
+// Fails with: counts the 10 s of a move anew
 TEST_F(Bridges, KnownBugMoveThatHasHeldIsForgottenThoughTakeoversDivideItsTime) {
   Bridge& bridge = OpenActive();
   for (int deaths = 0; deaths < 3; ++deaths) {

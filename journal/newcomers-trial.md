@@ -76,5 +76,10 @@ Those that were refused had wrong values, were empty, or were not TOML (bare CR,
 
 ## The last repeat
 
-With the packages of b09a9b16, whose product is that of d014094f, `tests/fresh/follow_proxy_guide.py` passed: the pool was healthy 36 s after the first command on a full host, and 100 messages came back once and in order through a power cut.
-The recipes and the upgrade were not repeated with those packages, for lack of cores.
+These ran on two cores, with the packages of 451525d2, whose product is that of a9be1ab4.
+
+- `tests/fresh/follow_proxy_guide.py`: the pool was healthy 30 s after the first command, and 100 messages came back once and in order through a power cut. It had also passed with the product of d014094f, after 36 s.
+- osmo-stp under `hitless exec`: 610 of 610 messages, in order, through a restart, a kill and a power cut.
+- The upgrade from the packages of 8d79fdb8: 862 of 862, in order.
+
+The other recipes were not repeated with these packages.

@@ -3,7 +3,7 @@
 The pair rolls from 8d79fdb8 under load, the sanitizers have found one overflow, and 30 minutes with every core busy had no takeover.
 **A real-time neighbour on one core can cause one.** The workloads ran only at a twentieth of their scale, where some miss their limits of time. The mutants have not all run, and the known stalls remain.
 
-d014094f is the last commit that changed the product. Throughout, the machine had about four times as much work as cores, and builds of low priority shared the cores of each long run. So no time here is a measurement.
+Only three small mends have changed the product since d014094f. Throughout, the machine had about four times as much work as cores, and builds of low priority shared the cores of each long run. So no time here is a measurement.
 
 ## No needless takeover
 
@@ -40,9 +40,9 @@ We had kept no logs of the three. `two-networks` and `two-sites` ran once more, 
 
 ## AddressSanitizer and UndefinedBehaviorSanitizer
 
-**They found one bug, which is open.** A single gateway's `confirmed_at()` is `kNever`, and `Barrier::Pass` notes a refusal at that time. `ForgetRefusals` adds 4 s to it, which overflows.
-In an ordinary build the sum should wrap, so that the refusal is forgotten at once, and a late one can end the retry's association. A pair is not concerned. The cure is to note the refusal at the time of the turn.
-Until then, a test of the `sanitizers` preset fails if a single gateway refuses an INIT in it. The build is 0e21953c, unless a row says otherwise.
+**They found one bug, which is mended.** A single gateway's `confirmed_at()` is `kNever`, and `Barrier::Pass` notes a refusal at that time. `ForgetRefusals` adds 4 s to it, which overflows.
+In an ordinary build the sum wrapped, so that the refusal was forgotten at once, and a late one could end the retry's association. A pair is not concerned. The refusal is now noted at the time of the turn: `RefusedInitOfASingleGateway.*`.
+The build is 0e21953c, unless a row says otherwise.
 
 | what | outcome |
 | --- | --- |

@@ -218,7 +218,8 @@ void Primary::PassBarrier() {
   // While a denial waited, the peer may have completed its handshake.
   barrier_.DropIf(
       [&](const sctp::Datagram& denial) { return sctp::ReachesAssociation(log_.replica().associations, denial); });
-  barrier_.Pass(confirmed_at, gate_,
+  // A single gateway is confirmed for ever, but the barrier notes when each packet has passed.
+  barrier_.Pass(std::min(confirmed_at, context_.watch.now() + 1ns), gate_,
                 [&](const sctp::Route& route) { return egress_.MateServes() && !egress_.IsOwn(route.local); });
 }
 

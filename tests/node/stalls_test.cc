@@ -258,9 +258,10 @@ TEST_F(Stalls, InitStaysRefusedWhileAPausedStandbyMayHoldItsRefusal) {
 // The network may yet deliver a refusal, and the peer would believe it. See journal/proxy.md.
 class RefusedInit : public Stalls {
  protected:
+  virtual void Start() { pair.Form(); }
   void SetUp() override {
     pair.configure_sctp = [](sctp::Config& config) { config.max_associations = 1; };
-    pair.Form();
+    Start();
     const uint32_t first = pair.Open(Side::kA).value();
     pair.RunFor(100ms);
     ASSERT_FALSE(IsAccepted(Side::kA, 7));
@@ -285,6 +286,23 @@ TEST_F(RefusedInit, IsNotAcceptedWhileTheNetworkMayHoldItsRefusal) {
   pair.RunFor(3s);
   EXPECT_FALSE(IsAccepted(Side::kB, 7));
   pair.RunFor(1s);
+  EXPECT_TRUE(IsAccepted(Side::kA, 7));
+}
+
+class RefusedInitOfASingleGateway : public RefusedInit {
+ protected:
+  RefusedInitOfASingleGateway() {
+    pair.configure = [](pair::Config& config) { config.single = config.wal_always = true; };
+  }
+  void Start() override {
+    pair.Start(Side::kA);
+    pair.RunFor(3s);
+  }
+};
+
+TEST_F(RefusedInitOfASingleGateway, IsNotAcceptedWhileTheNetworkMayHoldItsRefusal) {
+  EXPECT_FALSE(IsAccepted(Side::kA, 7));
+  pair.RunFor(4s);
   EXPECT_TRUE(IsAccepted(Side::kA, 7));
 }
 

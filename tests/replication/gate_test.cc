@@ -120,7 +120,7 @@ TEST(Barrier, RoundTripBegunBeforeThePacketProvesNothing) {
   OutputGate gate;
   Barrier barrier;
   const auto leaves_here = [](const sctp::Route&) { return false; };
-  barrier.Hold(Packet("abort"), kStart);
+  barrier.Hold(Packet("header, then abort"), kStart);
   barrier.Pass(kStart, gate, leaves_here);
   gate.EndTurn(LogIndex{1}, kStart);
   EXPECT_EQ(Released(gate, 1), "");
@@ -128,7 +128,7 @@ TEST(Barrier, RoundTripBegunBeforeThePacketProvesNothing) {
   barrier.Pass(kStart + 1us, gate, leaves_here);
   gate.EndTurn(LogIndex{2}, kStart);
   EXPECT_EQ(Released(gate, 1), "");
-  EXPECT_EQ(Released(gate, 2), "abort");
+  EXPECT_EQ(Released(gate, 2), "header, then abort");
 }
 
 }  // namespace

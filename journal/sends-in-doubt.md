@@ -105,6 +105,7 @@ Each earlier mend had brought the next repeat, so this time we wrote the rule do
 | The primary restarted, and heard the holder's question before the reader's claim. The 1,701st random history showed that. | No answer is final while the mailbox's owner has yet to attach. |
 | The application had taken its `Lost`, and was paused before the notices behind it. Those were never doubted. It needs no lost disk, and took 7,000 random histories to show. | A loss counts as waiting for as long as any of its notices does. |
 | A worker's own spool began again when the workers changed, and was not called `late`. The simulator found that. | It is. |
+| The sealed copy was a stale primary's, with a change of owner that never held. The library left it the earlier messages, and gave the later ones ahead of them. The simulator found that. | A deposition drops no message by itself. If that copy lacks some, they all come as the library's own spool, whose release the reader heeds. |
 | A reading left out what had been released when it was *opened*. The holder then released its own spool, and died before it had reported. | The reading takes the releases anew with its first block. |
 | A conclusive seal forgot its names. But a disk can vanish within the last second, and the older copy may hold messages that it had not offered, so no number accounts for them. | The latest 16 lineages keep their names, as far as they fit one answer. |
 | Notices that had been decided, and not yet taken, outlasted the next silence. | They go back, and are decided again. |

@@ -46,8 +46,9 @@ class LastCopies::Finding {
       const auto* const own = kept.owners.Find(instance);
       knows_requests_ = !kept.owners.all.empty();
       last_request_ = own != nullptr ? own->last_request : RequestNumber{};
-      have_messages_passed_on_ = kept.is_released || (own != nullptr && own->is_deposed);
-      have_notices_passed_on_ = kept.was_read || is_being_read_ || (own != nullptr && own->is_deposed);
+      is_deposed_ = own != nullptr && own->is_deposed;
+      have_messages_passed_on_ = kept.is_released;
+      have_notices_passed_on_ = kept.was_read || is_being_read_ || is_deposed_;
     }
   }
 
@@ -55,6 +56,9 @@ class LastCopies::Finding {
   bool MayBeInReading(const Inbox::Entry& entry) const {
     return is_being_read_ && (entry.event.sequence != 0 || !knows_requests_);
   }
+  // After a real deposition the copy accounts for every message. If it lacks some, its primary was itself deposed, and
+  // the spool's reader may not count this instance's commits. It does count a release.
+  bool NeedsRelease(const Inbox::Entry& entry) const { return is_deposed_ && IsMessage(entry); }
   // Another instance may have had them.
   bool have_notices_passed_on() const { return have_notices_passed_on_; }
   bool Accounts(const Inbox::Entry& entry) const {
@@ -75,6 +79,7 @@ class LastCopies::Finding {
  private:
   bool is_being_read_;
   bool knows_requests_ = false;
+  bool is_deposed_ = false;
   bool have_messages_passed_on_ = false;
   bool have_notices_passed_on_ = false;
   DeliveryNumber through_;
@@ -196,7 +201,9 @@ bool LastCopies::DecideInPlace(const LostOwnership& loss, const frame::Kept& ans
   inbox_.TakeBackLost(loss.lineage, [&](const Inbox::Entry& entry) { return finding.HasPassedOn(entry); });
   if (!inbox_.HasLost(loss.lineage, [&](const Inbox::Entry& entry) { return finding.IsLackingMessage(entry); }))
     inbox_.TakeBackLost(loss.lineage, IsMessage);
-  const auto must_wait = [&](const Inbox::Entry& entry) { return !answer.is_final || finding.MayBeInReading(entry); };
+  const auto must_wait = [&](const Inbox::Entry& entry) {
+    return !answer.is_final || finding.MayBeInReading(entry) || finding.NeedsRelease(entry);
+  };
   if (!inbox_.HasLost(loss.lineage, must_wait)) return true;
   if (is_patient_) return false;
   batches_.push_back({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, must_wait),

@@ -252,6 +252,36 @@ TEST_F(SilentOwner, GetsTheLastCopiesThoughATwinOwnsTheNextLineage) {
   EXPECT_THAT(Read(), IsEmpty());
 }
 
+// The only copy is a paused primary's, which changed the owner after its successor had taken over.
+TEST_F(SilentOwner, KeepsTheOrderThoughTheSealShowsADepositionThatNeverHeld) {
+  Bytes stale = a().replica->log;
+  AppendRecord(stale, Claimed{"app", InstanceId{7}});
+  TakeOver();
+  Run(200ms);
+  b().replica->Arrive(id, "two");
+  Run();
+  owner.silent = true;
+  Reboot(1);
+  ColdStart();
+  Application& twin = StartOwner({.auto_commit = false});
+  b().more_to_come = true;
+  Run(1s);
+  Wake();
+  Run(200ms);
+  EndTheWait(stale);
+  for (int turn = 0; turn < 3; ++turn) {
+    EXPECT_THAT(owner.Drain(), Not(Contains(StartsWith("two")))) << "it overtakes the spool's";
+    Run(1s);
+  }
+  owner.Drain();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+  Release();
+  Run(600ms);
+  application = &twin;
+  twin.Drain();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "unknown accepted"));
+}
+
 // The twin has opened the pair's spool, and waits for the owner, whose last report never comes.
 TEST_F(SilentOwner, ReleaseOfItsLastCopiesHoldsThoughItDiesAtOnce) {
   const Bytes older = a().replica->log;

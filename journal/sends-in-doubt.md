@@ -132,4 +132,9 @@ The first mend failed 3 of some 12,000, and the second none of 20,000. Three of 
 An outside tester's storms then showed two things that we left. A worker that was deposed before its commit threw away notices that need no commit, as the guide had told it to; the guide now excepts those.
 And a woken owner can get a gateway's `Down`, unflagged, that its twin has committed. It would otherwise get the library's `Down` for that association.
 
-**What is left** are limits: what a silent instance has in hand, [a lost send that two workers have](limits.md#two-workers-both-get-a-lost-sends-notice), and [a sleep that is longer than the pair's memory](limits.md#an-instance-sleeps-for-longer-than-the-pair-remembers).
+**One repeat of notices is open.** A lone machine boots twenty times while the first spool waits for its mate. At the seal the living owner gets its held notices, and 25 of them again from the oldest spools (`overlap.py --sealing`, "twenty boots").
+It passed before only final answers counted. The library remembers what it has returned for 16 lineages, and `Kept` lists 16 seals.
+We tried to leave a forgotten lineage's notices to its spool. That left 12 repeats, whose cause we did not find. It could also lose notices, since `losses_` reaches one lineage further back than `Inbox::returns_`, and a reading leaves out the sends of a loss that it knows. So it was not kept.
+The mend should keep both records for as long as a lineage has a batch or a spool, and have `Kept` list the seals that were asked about.
+
+**What else is left** are limits: what a silent instance has in hand, [a lost send that two workers have](limits.md#two-workers-both-get-a-lost-sends-notice), and [a sleep that is longer than the pair's memory](limits.md#an-instance-sleeps-for-longer-than-the-pair-remembers).

@@ -81,7 +81,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [bug-lucky-answer](bug-lucky-answer.md): One answer made a lossy port protected.
 - [bug-trials-with-thousands-of-peers](bug-trials-with-thousands-of-peers.md): Why a short cut cost a minute of protection.
 - [cost-of-the-redesigns](cost-of-the-redesigns.md): What these designs cost, and where the speed work begins.
-- [breaking-the-seal](breaking-the-seal.md), [breaking-the-receipts](breaking-the-receipts.md), [breaking-the-data-path](breaking-the-data-path.md), [breaking-the-last-copies](breaking-the-last-copies.md) and [breaking-the-release](breaking-the-release.md): What testers who had not written them found. [runs-of-d014094f](runs-of-d014094f.md) has the last one's runs.
+- [breaking-the-seal](breaking-the-seal.md), [breaking-the-receipts](breaking-the-receipts.md), [breaking-the-data-path](breaking-the-data-path.md), [breaking-the-last-copies](breaking-the-last-copies.md) and [breaking-the-release](breaking-the-release.md): What testers who had not written them found. [runs-of-69486e1d](runs-of-69486e1d.md) has the last one's runs.
 - [changed-tests-3.0.0](changed-tests-3.0.0.md): The tests that changed, and who checked them.
 - [sends-in-doubt](sends-in-doubt.md): A send whose notice another owner may have had waits for the seal.
 - [closing-the-seal](closing-the-seal.md): The last wrong answers of spools.

@@ -1,7 +1,7 @@
 # Breaking 3.0.0 before its release
 
 A model that had written none of the product ran [the outside rig](../tests/promises/README.md) while the last changes landed, and then on the last commit.
-**It found two delays, of which one dropped calls. Both are mended. No run lost a confirmed message.** One, on an earlier commit, gave a starved reader a message that another had released, which we take for a known limit. [Every run is listed](runs-of-d014094f.md).
+**It found two delays, of which one dropped calls. Both are mended. No run lost a confirmed message of which a copy was left.** The last runs found three smaller bugs, which are among the known issues. One, on an earlier commit, gave a starved reader a message that another had released, which we take for a known limit. [Every run is listed](runs-of-69486e1d.md).
 
 ## The finds
 

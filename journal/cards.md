@@ -33,6 +33,7 @@ A program that only reads the clock shows what a profile cannot: the time for wh
 So an empty poll costs 26 µs on the one and 11 on the other. We take that for the exits to the hypervisor that set a timer and deliver it. Four queues cost up to 0.8 of six cores, and a profile spreads that over whatever was running.
 A real card has its own timer, and costs the core only an interrupt. We have no such card here, and expect a microsecond or two on a real machine.
 At 500 µs the timers take about 5% of each of those cores. That is nearer to a real card's cost, but it batches four times as much and adds up to half a millisecond. So we give both.
+On the EPYC, in one run each, `ten=600,cut,cards` waited 3,960 ms over UDP and 2,815 over IP. At 500 µs it waited 429 and 827.
 
 ## Idle cores in an overload
 

@@ -81,7 +81,9 @@ The inbound wait as the mate returns, in those last two, is not traced. The run 
 ## What stands in the way
 
 - **A peer's lost last chunk waits for its timeout,** and any SACK that acknowledges something new starts that again. We now send none unasked, but new DATA draws one. With a timeout of up to 400 ms, 250 ms is out of reach without shadowing.
-  One might withhold the SACK of a hole that has fewer than three chunks behind it, in the first half second. The routine SACK's delay of 55 ms also lengthens the peers' timeouts.
+  We tried to withhold the SACK of a hole that has fewer than three chunks behind it, in the first half second (de242c09). At 350,000/s on the Xeon the worst wait was 220 and 225 ms with it, and 239 and 225 without. At 600,000/s its runs were no better either.
+  Two other SACKs start the same timer: the unasked one, and the one for a chunk that has timed out. A usrsctp peer then resends only what is older than its round trip, and the rest waits for a doubled timeout.
+  Without the unasked SACK the worst waits were 372 and 514 ms, so that is no cure. What helped was a lower timeout beforehand: a routine SACK's delay of 25 ms, and [a WAL that warms up](cold-wal.md).
 - **The successor's first 100 ms** carry a third to a half of the steady rate. Its first turns take 10 ms each. It forks only once its first sample shows a burst, though the log had told it the rate. The applications' resends begin 60 to 80 ms after its role.
 - **What the peers send still crosses the link** after a rejoin. Only to [swap the addresses with the roles](one-source-address.md) would end that.
 - **A heavy load uses the mate's address as its source on the primary's port.** A site that filters by the reverse path would show that only at the peak.

@@ -2,7 +2,7 @@
 
 The main job is `ten-pairs`: 20,000 associations and 600,000 messages/s in all, on six cores a machine, through a power cut and the rejoin.
 Before the redesign the loop was full while a quarter of the cores idled, and at the full load the pair collapsed. Now the load is carried over UDP and IP, and the cores are busy, half with our code and half with the kernel's packets.
-The longest wait is about 500 ms, on either side of the limit. It is a tail of quiet associations, and no longer a backlog.
+`ten-pairs` passes ten seeds of ten over UDP, and seven of ten over IP, where the reserve is a tenth.
 
     tools/speed.py --table --seed N ten=300,cut ten=600,cut ten=600,cut,cards,ip
 
@@ -120,13 +120,32 @@ The rig had 11 of its 20 cores at work, its fullest thread was half busy, and it
 **Who was last.** Nine in ten associations are served after 170 ms, and the last after 570. The longest wait of each run is an inbound message of a quiet association that fell due within 20 ms of the cut.
 [Its peer had sent it to the dead machine](takeover-at-the-peak.md#what-stands-in-the-way), and waits for its own timer, of up to 400 ms, which our SACK of a later chunk starts again. The load hardly matters: 400,000/s over IP waited 506 ms.
 
+## At the release
+
+This is d014094f, with the seeds 7101 to 7110 of `ten-pairs`, over UDP and IP in turn. No run is left out. The host kept the cores waiting for 1 to 17 s in a run of 36. Times are in ms.
+
+| | UDP | IP |
+| --- | --- | --- |
+| **longest wait** | 379, 336, 385, 301, 307, 399, 443, 498, 370, 316 | 387, 410, **508**, 429, **509**, 432, 420, 394, **507**, 322 |
+| steady load, inbound: median; p99 | 10 to 14; 48 to 80 | 12 to 22; 54 to 212 |
+| steady load, outbound | 16 to 22; 61 to 97 | 19 to 40; 90 to 261 |
+| what fell due in the cut's first 10 ms is served: half; last | 118 to 165; 255 to 400 | 112 to 154; 273 to 439 |
+| µs of the primary's cores for a message, before the cut | 8.1 to 8.4 | 8.7 to 9.2 |
+| computing, with TLS (one run of `ten=600,cut` each) | 37% | 36% |
+| sending and receiving | 19% | 27% |
+| the switch's and the peers' work | 23% | 22% |
+| idle | 15% | 10% |
+
+The profiled run over IP lost 28 s to the host, and waited 4,540 ms. `tests/promises/peak.toml` passed two seeds of three. The host took 150 s from the third, of 72, and one association waited 27.8 s. Nothing was lost.
+The first version could not be compared at `ten=300,cut`, because `speed.py` failed on it.
+
 ## What stands in the way
 
-1. **That timer.** It decides the 500 ms, and [our routine SACK's delay](#the-routine-sacks-delay-is-too-long) lengthens it. One might also withhold the SACK that starts it again.
-2. **The cost of a message** has hardly moved on this machine, though [computing has](work-for-each-message.md). A fifth of the cores do the rig's work, and [sending over IP](fewer-packets.md) takes twice its limit.
-3. **No reserve.** The pair saturates at about 740,000/s. A fork still waits for its slowest core, and with a tenth stolen the p99 was 0.9 s.
-4. **With cards, which are nearer to a real machine, 600,000/s stall for 2.9 s over UDP and 4.7 s over IP,** in one run each of d9cf6586. Receiving may take a fifth of the loop's core. Nobody has tested that.
-5. **The steady p99** is three times the 20 ms that are asked.
+1. **No reserve over IP.** All three misses are a busiest association's inbound messages, in the second after the rejoin. Its peer's window is too small for the longer round trip. When the host takes a few percent of the cores, such peers stay seconds behind.
+2. **The peer's timer** [keeps 250 ms out of reach](takeover-at-the-peak.md#what-stands-in-the-way).
+3. **The cost of a message** has hardly moved on this machine, though [computing has](work-for-each-message.md). A fifth of the cores do the rig's work, and [sending over IP](fewer-packets.md) takes twice its limit.
+4. **With cards, 600,000/s stall for seconds.** [The rig's timers](cards.md) take a fifth of four cores.
+5. **The steady p99** is three to five times the 20 ms that are asked, over UDP. Most of it is the second in which [the WAL is cold](cold-wal.md). Once that is warm, it is about 22 in and 31 out.
 
 ### The routine SACK's delay is too long
 

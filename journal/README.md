@@ -75,6 +75,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [one-source-address](one-source-address.md): DATA keeps the address of the handshake, and a listener may have no other.
 - [health-layer](health-layer.md): The probes and the verdict in `src/health/`, and what is open about hosts and health.
 - [must-holds-3.0.0](must-holds-3.0.0.md): What had to hold for 3.0.0, and whether it does.
+- [seeds-of-3.0.0](seeds-of-3.0.0.md): The last sweeps of the simulator, and each kind of failure.
 - [must-holds-of-the-data-path](must-holds-of-the-data-path.md): Busy cores, sanitizers, mutants, workloads and the roll, with every run.
 - [names-of-spares](names-of-spares.md): A spare is known by its name and its address.
 - [radio-network](radio-network.md): The verdict with 6,000 hosts that come and go.

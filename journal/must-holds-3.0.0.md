@@ -78,3 +78,13 @@ All four had also passed once on b3dfc568.
 
 `hitless-sim --stall nat --control` failed in 10 seeds of 160. In the one that we read, the standby had drawn the primary's address for a trial, and gave it up while a peer's DATA was on its way there.
 The real host goes on receiving for 50 to 500 ms (`AddressKeeper`), but the simulated one dropped the packet, and that peer's first timeout is 3 s. It now receives for up to 50 ms, and 200 seeds pass.
+
+## A held request that was set aside
+
+In one run of the whole suite on c2a36c77, `test_each_held_request_is_answered_once[one put by and no rest-power cut]` failed. The one request that the program held was listed as `in_doubt`, and not given again. Nothing was lost.
+**So "with a true contract nothing is unanswered" is missed.** The test is right, and is unchanged, so it can fail again.
+
+We read a likely cause in the code, and did not reproduce it. A commit collects the program's reads, and then asks `Pipe::begun` for a message that was read in part. A message that was read whole between the two counts as begun too, and so may not be repeated.
+A mend would note the step at which a message was begun, and expose it only if the commit's output is later.
+
+`test_all_that_was_unread_reaches_the_successor*[default]` failed once on a very full machine, with one message set aside where it expects two. A rest between its two reads would do that, and leave the first among the retained reads, as documented.

@@ -84,7 +84,10 @@ The real host goes on receiving for 50 to 500 ms (`AddressKeeper`), but the simu
 In one run of the whole suite on c2a36c77, `test_each_held_request_is_answered_once[one put by and no rest-power cut]` failed. The one request that the program held was listed as `in_doubt`, and not given again. Nothing was lost.
 **So "with a true contract nothing is unanswered" is missed.** The test is right, and is unchanged, so it can fail again.
 
-We read a likely cause in the code, and did not reproduce it. A commit collects the program's reads, and then asks `Pipe::begun` for a message that was read in part. A message that was read whole between the two counts as begun too, and so may not be repeated.
-A mend would note the step at which a message was begun, and expose it only if the commit's output is later.
+It failed again in the next run. A commit collects the program's reads, and then asks `Pipe::begun` for a message that was read in part. A message that was read whole between the two counts as begun too, and so may not be repeated.
+A commit without an effect now goes by what was begun when it collected its output, and no longer by what is begun after it has looked at the program's threads. With 28 runs side by side, the failures fell from 4 of 168 to 1 of 224.
+That narrows the gap, and does not close it. A full mend would note the step at which a message was begun. **This change of `hitless exec` came after 69486e1d, so only `make test` has seen it.**
+
+`test_a_twin_does_not_swap_its_links_to_one_peer[one-anew]` failed once, in that second run: the successor's first message arrived on what the peer took for a predecessor's link. It then passed 36 runs of 36. We did not trace it.
 
 `test_all_that_was_unread_reaches_the_successor*[default]` failed once on a very full machine, with one message set aside where it expects two. A rest between its two reads would do that, and leave the first among the retained reads, as documented.

@@ -141,6 +141,10 @@ void Commits::Collect() {
   collected_ = context_.commons.steps;
   context_.outflow.CollectWrites();
   context_.inflow.CollectReads();
+  begun_when_collected_.clear();
+  for (const Socket* const socket : context_.sockets.unread) {
+    if (const Record* const begun = socket->pipe.begun()) begun_when_collected_.insert(begun->header.serial);
+  }
   context_.receipts.open().Match();
 }
 
@@ -210,7 +214,9 @@ bool Commits::Expose(bool has_effect) {
   for (const Socket* const socket : context_.sockets.unread) {
     const Record* const begun = socket->pipe.begun();
     if (!begun || begun->association->forgotten) continue;
-    if (!has_effect && !context_.uplink->has_output()) {
+    // The output was collected first, so it cannot follow from a message that was begun only afterwards.
+    const bool may_have_output = context_.uplink->has_output() && begun_when_collected_.contains(begun->header.serial);
+    if (!has_effect && !may_have_output) {
       is_all = false;
     } else if (begun->sequence == 0) {
       open.Expose(open.FindUnread(begun->name));

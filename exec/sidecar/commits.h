@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <variant>
 
 #include "fence/open_work.h"
@@ -107,6 +108,7 @@ class Commits {
   std::optional<Parted> parted_;
 
   Mark collected_;
+  std::set<uint64_t> begun_when_collected_;  // by their serials
   Mark committed_;
   Mark safe_;
   Mark exposed_;  // The program may have any effect up to here without asking.

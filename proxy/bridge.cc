@@ -1,6 +1,5 @@
 #include "proxy/bridge.h"
 
-#include "proxy/routing_news.h"
 #include "replay/contract.h"
 
 namespace hitless::proxy {
@@ -8,7 +7,6 @@ namespace {
 
 using exec::Contract;
 using exec::Ending;
-using exec::Party;
 
 constexpr Duration kOldestRepeat = 30s;  // as under `hitless exec`
 // The request may be what has killed the backend, and must not go round the whole pool.
@@ -53,22 +51,18 @@ Bridge::Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uin
 }
 
 // Every timer begins anew.
-std::unique_ptr<Bridge> Bridge::Load(Shared& shared, ByteView stored) {
-  std::unique_ptr<Bridge> bridge(new Bridge(shared));
-  if (!DecodeFields(stored, *bridge)) return nullptr;
-  bridge->transcript_ = exec::Transcript::Restore(bridge->saved_transcript_);
-  bridge->seeking_since_ = bridge->backend_.opened_at = shared.now;
-  for (Leg* const leg : {&bridge->peer_, &bridge->backend_}) {
-    if (leg->end) leg->ended_at = shared.now;
+bool Bridge::Load(ByteView stored) {
+  if (!DecodeFields(stored, *this)) return false;
+  seeking_since_ = backend_.opened_at = shared_.now;
+  for (Leg* const leg : {&peer_, &backend_}) {
+    if (leg->end) leg->ended_at = shared_.now;
   }
-  if (!bridge->backend_name_.empty()) {
-    bridge->chosen_ = &shared.backends.Named(bridge->backend_name_);
-    ++bridge->chosen_->peers;
+  if (!backend_name_.empty()) {
+    chosen_ = &shared_.backends.Named(backend_name_);
+    ++chosen_->peers;
   }
-  for (const exec::Seniority& each : bridge->transcript_.seniorities())
-    shared.moment = std::max(shared.moment, each.moment);
-  bridge->SetMoving(bridge->backend_.end || (bridge->replay_ && !bridge->replay_->done()));
-  return bridge;
+  succession_.OnLoaded(backend_.end.has_value());
+  return true;
 }
 
 void Bridge::LoadOwed(Owed::Item item) {
@@ -78,7 +72,7 @@ void Bridge::LoadOwed(Owed::Item item) {
 
 void Bridge::Save() {
   is_changed_ = false;
-  saved_transcript_ = transcript_.Save();
+  succession_.PrepareToSave();
   shared_.batch.Put(Kind::kBridge, peer_.id, *this);
 }
 
@@ -100,21 +94,17 @@ void Bridge::OnEvent(Association leg_id, client::Event event) {
     if (&leg == &backend_ && chosen_) chosen_->check.heard_at = shared_.now;
   } else if (event.As<client::Down>()) {
     leg.ended_at = shared_.now;
-    if (&leg == &backend_) SetMoving(true);
+    if (&leg == &backend_) succession_.SetMoving(true);
   }
   leg.waiting.push_back(std::move(event));
 }
 
-// The acknowledgement of a Reset decides on the messages that wait ahead of it.
 void Bridge::NoteArrival(const client::Message& message) {
   if (tags_ == 0) {
     tags_ = uint64_t{message.name.local_tag} << 32 | message.name.peer_tag;
     is_changed_ = true;
   }
-  is_changed_ |= transcript_.OnArrival(message.payload, message.name.tsn);
-  if (!reset_ || reset_->is_done()) return;
-  reset_->OnArrival(message.payload, message.name.tsn);
-  is_changed_ = true;
+  succession_.OnArrival(message);
 }
 
 Instant Bridge::Step(bool has_port) {
@@ -123,7 +113,7 @@ Instant Bridge::Step(bool has_port) {
   if (backend_.consumed != 0) shared_.batch.Consume(backend_.id, std::exchange(backend_.consumed, 0));
   if (backend_.is_finished()) OnBackendGone(JudgeEnd());
   backend_.id == 0 ? SeekBackend(has_port) : WatchBackend();
-  if (replay_ || reset_) StepReplay();
+  succession_.Step();
   if (!owed_.empty()) ExpireOwed();
   GiveOwed();
   Drain(peer_, &Bridge::FromPeer);
@@ -131,9 +121,9 @@ Instant Bridge::Step(bool has_port) {
   CloseLegs();
   if (is_over()) {
     SetBackend(nullptr);
-    SetMoving(false);
+    succession_.SetMoving(false);
     shared_.batch.Delete(Kind::kBridge, peer_.id);
-  } else if (is_changed_) {
+  } else if (succession_.TakeChanged() || is_changed_) {
     Save();
   }
   return wake_at_;
@@ -158,57 +148,39 @@ void Bridge::Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&)) {
   }
 }
 
-exec::Protocol Bridge::ProtocolOf(const client::Message& message) const {
-  if (message.payload_protocol == 0 && transcript_.protocol() != exec::Protocol::kNone) return transcript_.protocol();
-  const uint16_t backends_port = chosen_ ? chosen_->record.settings.port : 0;
-  return exec::Recognize(message.payload, message.payload_protocol, caller_.local_port, backends_port);
+std::pair<uint16_t, uint16_t> Bridge::ports() const {
+  return {caller_.local_port, chosen_ ? chosen_->record.settings.port : 0};
 }
 
-void Bridge::Observe(Party from, const client::Message& message) {
-  is_changed_ |= transcript_.Observe(ProtocolOf(message), from, message.payload, message.payload_protocol,
-                                     message.stream, ++shared_.moment);
-  is_changed_ |= !std::exchange(is_used_, true);
-}
+bool Bridge::has_backend() const { return backend_.is_up() && leaving_ == Leaving::kNo && ending_ == Ending::kNone; }
 
-bool Bridge::is_ready() const {
-  return backend_.is_up() && leaving_ == Leaving::kNo && ending_ == Ending::kNone && (!replay_ || released_at_);
-}
+bool Bridge::is_ready() const { return has_backend() && !succession_.is_replaying(); }
 
 bool Bridge::has_no_backend() const { return ending_ != Ending::kNone && backend_.id == 0; }
 
 Bridge::Flow Bridge::FromPeer(client::Message& message) {
   if (ending_ != Ending::kNone) return List(message, NameOf(message.name.tsn), Reason::kUnread);
-  if (!is_ready() || has_owed_to_give() || AwaitsReset(message.payload)) return Flow::kWaits;
+  if (!is_ready() || has_owed_to_give() || succession_.HoldsBack(message)) return Flow::kWaits;
   if (!shared_.batch.HasRoom(backend_.id) || Lacks(shared_.budget.has_room() && shared_.copies.has_room()))
     return Flow::kWaits;
-  if (reset_) {
-    is_changed_ |= !reset_->is_done();
-    if (!reset_->Admits(message.payload, message.stream, message.name.tsn)) {
-      if (reset_->has_due()) WakeAt(shared_.now);
-      if (exec::Classify(ProtocolOf(message), message.payload).kind == exec::Move::Kind::kResetAcknowledge)
-        return Flow::kPassed;
+  switch (succession_.Admit(message)) {
+    case Succession::Admission::kPasses:
+      is_changed_ |= !std::exchange(is_used_, true);
+      ToBackend(std::move(message), 0);
+      break;
+    case Succession::Admission::kVoid:
       ++shared_.counters.messages_voided;
       KeepCopy(message, 0);
-      return Flow::kPassed;
-    }
+      break;
+    case Succession::Admission::kIsOurs:
+      break;
   }
-  if (replay_) {
-    replay_->OnArriving(message.payload);
-    is_changed_ = true;
-  }
-  Observe(Party::kPeer, message);
-  ToBackend(std::move(message), 0);
   return Flow::kPassed;
-}
-
-bool Bridge::AwaitsReset(ByteView payload) {
-  if (!reset_ || !reset_->IsUndecided(payload)) return false;
-  return peer_.is_up() && peer_.waiting.size() <= exec::Reset::kMostWaiting;
 }
 
 // `times` says how many backends may have had it before.
 void Bridge::ToBackend(client::Message message, uint8_t times) {
-  const exec::Protocol protocol = ProtocolOf(message);
+  const exec::Protocol protocol = succession_.ProtocolOf(message);
   Contract::Terms terms = Contract{}.TermsOfRead(protocol, 0, message.payload, 0);
   // A peer whose watchdog goes unanswered takes the link for dead.
   const bool is_watchdog = protocol == exec::Protocol::kDiameter && exec::IsWatchdogRequest(message.payload);
@@ -251,43 +223,32 @@ void Bridge::KeepCopy(const client::Message& message, Association reader) {
 Bridge::Flow Bridge::FromBackend(client::Message& message) {
   const bool reaches_peer = peer_.is_up() && ending_ == Ending::kNone;
   if (reaches_peer ? !shared_.batch.HasRoom(peer_.id) : Lacks(shared_.listing.has_room())) return Flow::kWaits;
-  if (hides_restart_) exec::SetWatchdogsOriginState(message.payload, transcript_.origin_state());
-  if (replay_) {
-    using enum exec::Replay::Treatment;
-    is_changed_ = true;
-    const exec::Replay::Treatment treatment =
-        replay_->OnWritten(message.payload, message.payload_protocol, message.stream);
-    const bool keeps_state = shared_.settings.on_move == OnMove::kKeep;
-    if (treatment == kFailed) GiveUp("its new backend has rejected the opening exchange");
-    if (treatment == kChanged && !keeps_state)
-      GiveUp("its new backend serves other identities or areas than it was told");
-    if (treatment != kPass) return Flow::kPassed;
-  }
-  // A backend that we leave announces the loss of its other peers, which are only moving too. They may be a step ahead.
   const bool is_left = leaving_ != Leaving::kNo || (chosen_ && chosen_->sheds_peers());
-  if (is_left && IsRoutingNews(ProtocolOf(message), message.payload)) return Flow::kPassed;
-  if (!owed_.empty()) owed_.OnReceipt(Contract{}.KeyOfWrite(ProtocolOf(message), 0, message.payload));
+  if (!succession_.OnWritten(message, is_left)) return Flow::kPassed;
+  if (!owed_.empty()) owed_.OnReceipt(Contract{}.KeyOfWrite(succession_.ProtocolOf(message), 0, message.payload));
   const client::MessageName name = message.name;
   if (!reaches_peer) {
     const uint64_t tags = uint64_t{name.local_tag} << 32 | name.peer_tag;
     return List(message, mailbox::NameOfMessage(name.lineage, tags, name.tsn), Reason::kUnsent);
   }
-  if (reset_) SendOwnToPeer(reset_->TakeDue());  // The Reset must go ahead of all that the new backend writes.
+  succession_.OnSendingToPeer(message);
   ++shared_.counters.to_peers;
   ToPeer(std::move(message), name.tsn);
   return Flow::kPassed;
 }
 
 void Bridge::ToPeer(client::Message message, uint64_t tsn) {
-  Observe(Party::kProgram, message);
+  is_changed_ |= !std::exchange(is_used_, true);
   const Label label{.tsn = tsn, .is_to_peer = 1, .source_port = source_port_};
   message.stream = StreamWithin(message.stream, peer_.streams);
   shared_.batch.Send(peer_.id, std::move(message), std::bit_cast<uint64_t>(label));
 }
 
-void Bridge::SendOwnToPeer(std::vector<exec::Letter> letters) {
-  is_changed_ |= !letters.empty();
-  for (exec::Letter& letter : letters) ToPeer(MessageOf(std::move(letter)), 0);
+void Bridge::SendOwnToPeer(exec::Letter letter) { ToPeer(MessageOf(std::move(letter)), 0); }
+
+void Bridge::SendOwnToBackend(exec::Letter letter) {
+  letter.stream = std::min<uint16_t>(letter.stream, backend_.streams - 1);
+  shared_.batch.Send(backend_.id, MessageOf(std::move(letter)), 0);
 }
 
 Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
@@ -304,17 +265,14 @@ Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
     owed_.Put(std::move(item));
     return Flow::kPassed;
   }
-  // A replay has what concerns only the link, and a Reset ends what concerns a UE.
-  const exec::Protocol protocol = ProtocolOf(message);
-  const bool is_about_ue =
-      exec::IsRan(protocol) && exec::UeConnectionOf(protocol, message.payload).role != exec::UeConnection::Role::kNone;
+  const Succession::Return kind = succession_.JudgeReturned(message);
+  const bool is_about_ue = kind == Succession::Return::kAboutUe;
   if (is_about_ue && shared_.settings.on_move != OnMove::kKeep && shared_.settings.retain_for > 0s) {
     KeepCopy(message, backend_.id);
     shared_.copies.NoteLost(backend_.id);
     return Flow::kPassed;
   }
-  if (Contract{}.TermsOfRead(protocol, 0, message.payload, 0).at_rest == Contract::AtRest::kFinished)
-    return Flow::kPassed;
+  if (kind == Succession::Return::kReplayed) return Flow::kPassed;
   // One that has lost its stream could be overtaken on the next backend.
   if (!is_unsent || is_about_ue || backend_.merges_streams)
     return List(message, NameOf(tsn), is_unsent ? Reason::kUnread : Reason::kInDoubt);
@@ -326,9 +284,7 @@ Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
 
 Bridge::Flow Bridge::List(client::Message& message, std::string name, Reason reason) {
   if (Lacks(shared_.listing.has_room())) return Flow::kWaits;
-  // Both ends begin their link anew, so its upkeep is of no more use.
-  if (Contract{}.TermsOfRead(ProtocolOf(message), 0, message.payload, 0).at_rest == Contract::AtRest::kFinished)
-    return Flow::kPassed;
+  if (succession_.EndsWithAssociation(message)) return Flow::kPassed;
   ++shared_.counters.messages_set_aside;
   shared_.listing.Add(ItemFor(caller_, std::move(name), reason, shared_.time, std::move(message)));
   return Flow::kPassed;

@@ -5,8 +5,7 @@
 #include "proxy/listing.h"
 #include "proxy/owed.h"
 #include "proxy/source_ports.h"
-#include "replay/registration_order.h"
-#include "replay/reset.h"
+#include "proxy/succession.h"
 
 namespace hitless::proxy {
 
@@ -30,7 +29,7 @@ std::string NameOfSend(const client::SendFailed& failed);
 // and is then given what the last one still owed.
 //
 // bridge.cc passes the messages on. bridge_legs.cc opens, judges, replaces and closes the legs.
-class Bridge {
+class Bridge final : private Succession::Ends {
  public:
   // What all the bridges of a pool share.
   struct Shared {
@@ -47,13 +46,14 @@ class Bridge {
     SourcePorts& source_ports;
     Listing& listing;
     Copies& copies;
-    absl::flat_hash_set<Bridge*> moving;    // Each has lost one backend, and is not ready on the next.
-    exec::RegistrationOrder<Bridge> order;  // of their replays
-    uint64_t moment = 0;                    // see exec::Seniority
+    Succession::Shared& successions;
   };
 
   Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port);
-  static std::unique_ptr<Bridge> Load(Shared& shared, ByteView stored);
+  explicit Bridge(Shared& shared)  // to be loaded
+      : shared_(shared), succession_(shared.successions, *this), owed_(shared.batch, shared.budget) {}
+  Bridge(const Bridge&) = delete;
+  bool Load(ByteView stored);
   void LoadOwed(Owed::Item item);
 
   void OnEvent(Association leg, client::Event event);
@@ -74,7 +74,6 @@ class Bridge {
   size_t open_requests() const { return owed_.size(); }
   bool is_held_up() const { return !peer_.waiting.empty() || !backend_.waiting.empty() || has_owed_to_give(); }
   bool is_over() const;
-  const exec::Replay* begun_replay() const;  // to the next backend
 
  private:
   using Reason = mailbox::AsideItem::Reason;
@@ -110,28 +109,33 @@ class Bridge {
   enum class Fate : uint8_t { kUndecided, kClosed, kLeft, kLost };
   enum class Flow : uint8_t { kPassed, kWaits };
 
-  explicit Bridge(Shared& shared) : shared_(shared), owed_(shared.batch, shared.budget) {}
   static void Fields(auto& self, auto&& visit) {
     visit(self.caller_, self.source_port_, self.tags_, self.peer_streams_, self.peer_, self.backend_,
-          self.backend_name_, self.leaving_, self.ending_, self.is_used_, self.moves_, self.hides_restart_,
-          self.saved_transcript_, self.replay_, self.reset_);
+          self.backend_name_, self.leaving_, self.ending_, self.is_used_, self.moves_, self.succession_);
   }
   void Save();
-  void WakeAt(Instant at) { wake_at_ = std::min(wake_at_, at); }
-  bool IsPast(Instant deadline);  // If not, it wakes then.
-  bool Lacks(bool has_room);      // If it does, it wakes soon.
+  bool Lacks(bool has_room);  // If it does, it wakes soon.
+
+  bool has_backend() const override;
+  Instant backend_opened_at() const override { return backend_.opened_at; }
+  bool has_peer() const override { return peer_.is_up(); }
+  const std::deque<client::Event>& waiting_from_peer() const override { return peer_.waiting; }
+  std::pair<uint16_t, uint16_t> ports() const override;
+  bool HasRoomToBackend() override { return shared_.batch.HasRoom(backend_.id); }
+  bool HasRoomToPeer() override { return shared_.batch.HasRoom(peer_.id); }
+  void SendOwnToBackend(exec::Letter letter) override;
+  void SendOwnToPeer(exec::Letter letter) override;
+  void GiveUp(std::string_view why) override;
+  void WakeAt(Instant at) override { wake_at_ = std::min(wake_at_, at); }
+  bool IsPast(Instant deadline) override;
 
   void Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&));
   Flow FromPeer(client::Message& message);
   Flow FromBackend(client::Message& message);
   Flow OnReturned(const Leg& leg, client::SendFailed& failed);
-  bool AwaitsReset(ByteView payload);
   void ToBackend(client::Message message, uint8_t times);
   void ToPeer(client::Message message, uint64_t tsn);
-  void SendOwnToPeer(std::vector<exec::Letter> letters);
-  void Observe(exec::Party from, const client::Message& message);
   void NoteArrival(const client::Message& message);
-  exec::Protocol ProtocolOf(const client::Message& message) const;
   void KeepCopy(const client::Message& message, Association reader);
   Flow List(client::Message& message, std::string name, Reason reason);
   void GiveOwed();
@@ -145,15 +149,11 @@ class Bridge {
   void Dial();
   void SetBackend(Backend* backend);
   void WatchBackend();
-  void StepReplay();
   Fate JudgeEnd();
   Fate JudgeClose();
   void OnBackendGone(Fate fate);
   const char* WhyNoMove() const;
   void Move();
-  void SetMoving(bool is_moving);
-  bool is_moving() const { return shared_.moving.contains(this); }
-  void GiveUp(std::string_view why);
   void CloseLegs();
   bool IsFlushed(const Leg& leg);
   void Close(Leg& leg, exec::Ending ending);
@@ -176,13 +176,9 @@ class Bridge {
   exec::Ending ending_ = exec::Ending::kNone;  // of whichever legs are left
   bool is_used_ = false;                       // A message has passed.
   uint8_t moves_ = 0;                          // for deaths in quick succession
-  bool hides_restart_ = false;
-  Bytes saved_transcript_;
-  std::optional<exec::Replay> replay_;
-  std::optional<exec::Reset> reset_;
+  Succession succession_;
   Owed owed_;
 
-  exec::Transcript transcript_;
   std::string address_text_;
   bool is_changed_ = false;
   Backend* chosen_ = nullptr;
@@ -191,9 +187,6 @@ class Bridge {
   uint8_t ports_in_use_ = 0;  // So many dials in a row were told that.
   Instant seeking_since_;     // a backend that is ready
   std::optional<Instant> none_since_;
-  std::optional<Instant> replayed_at_;
-  std::optional<Instant> released_at_;  // for the peer's messages, after a replay
-  std::optional<Instant> reset_sent_at_;
   std::optional<Instant> leaving_since_;
   std::optional<Instant> hurried_at_;
   std::optional<client::Ticket> last_sends_in_;  // before an abort: the first commit from that ticket on

@@ -12,13 +12,9 @@ constexpr Duration kSameDeathWithin = 1s;
 constexpr Duration kLastAnswersWithin = 1s;
 // It has none left once it has said nothing to any peer for so long. One that routes answers on another leg.
 constexpr Duration kQuietFor = 100ms;
-// A backend that routes between its peers needs them all, before their data comes.
-constexpr Duration kOthersFollowWithin = 1s, kOthersStepWithin = 10ms;
-constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 // A peer whose backends keep dying may be the cause.
 constexpr uint8_t kMostMovesInARow = 3;
 constexpr Duration kMoveHasHeldAfter = 10s;
-constexpr size_t kLargestReset = 256 * kKiB;
 
 }  // namespace
 
@@ -30,15 +26,6 @@ void Bridge::SetBackend(Backend* backend) {
   backend_name_ = backend ? backend->name() : "";
   dial_ = 0;
   is_changed_ = true;
-}
-
-void Bridge::SetMoving(bool is_moving) {
-  if (is_moving && shared_.moving.insert(this).second) shared_.order.Add(*this, transcript_);
-  if (!is_moving && shared_.moving.erase(this) != 0 && shared_.moving.empty()) shared_.order = {};
-}
-
-const exec::Replay* Bridge::begun_replay() const {
-  return replay_ && backend_.is_up() && leaving_ == Leaving::kNo ? &*replay_ : nullptr;
 }
 
 // With no backend at all it waits for as long as one may take to restart.
@@ -98,7 +85,7 @@ bool Bridge::Adopt(const client::Up& up) {
   backend_.opened_at = shared_.now;
   dial_ = 0;
   shared_.source_ports.NoteBackend(source_port_, backend_name_);
-  if (!replay_) SetMoving(false);
+  succession_.OnBackendUp();
   Save();
   return true;
 }
@@ -117,7 +104,7 @@ void Bridge::WatchBackend() {
     is_changed_ = true;
   }
   if (leaving_ == Leaving::kNo) return;
-  SetMoving(true);
+  succession_.SetMoving(true);
   leaving_since_ = leaving_since_.value_or(shared_.now);
   if (leaving_ == Leaving::kDead || IsPast(*leaving_since_ + kLastAnswersWithin + shared_.settings.dead_after)) {
     Close(backend_, exec::Ending::kAbort);
@@ -159,16 +146,7 @@ Bridge::Fate Bridge::JudgeClose() {
 
 const char* Bridge::WhyNoMove() const {
   if (moves_ >= kMostMovesInARow) return "one backend after another has failed with it";
-  if (!is_used_) return nullptr;
-  if (shared_.settings.on_move == OnMove::kClose) return "its backend has gone";
-  const auto is_backends = [](const exec::Step& step) {
-    return step.asker == exec::Party::kProgram && step.effect == exec::Move::Effect::kOpen;
-  };
-  const bool has_opening = !transcript_.steps().empty() && std::ranges::none_of(transcript_.steps(), is_backends);
-  const bool needs_none = shared_.settings.on_move == OnMove::kKeep && transcript_.protocol() == exec::Protocol::kNone;
-  if (transcript_.overflowed() || (!has_opening && !needs_none))
-    return "its backend has gone, and it has no opening exchange that can be replayed";
-  return nullptr;
+  return is_used_ ? succession_.WhyNoMove() : nullptr;
 }
 
 void Bridge::OnBackendGone(Fate fate) {
@@ -195,63 +173,8 @@ void Bridge::OnBackendGone(Fate fate) {
 
 void Bridge::Move() {
   ++shared_.counters.peers_moved;
-  SetMoving(true);
   seeking_since_ = shared_.now;
-  replayed_at_ = released_at_ = reset_sent_at_ = std::nullopt;
-  if (transcript_.steps().empty()) return;
-  replay_.emplace(transcript_);
-  if (!exec::IsRan(transcript_.protocol()) || shared_.settings.on_move == OnMove::kKeep || !transcript_.HasSession())
-    return;
-  reset_.emplace(transcript_.protocol(), transcript_);
-  for (const client::Event& event : peer_.waiting) {
-    if (const auto* const message = event.As<client::Message>()) NoteArrival(*message);
-  }
-}
-
-void Bridge::StepReplay() {
-  if (!backend_.is_up() || leaving_ != Leaving::kNo || ending_ != exec::Ending::kNone) return;
-  const bool is_held_back = shared_.order.HoldsBack(*this, transcript_, shared_.moving) &&
-                            !IsPast(backend_.opened_at + shared_.settings.dead_after / 2);
-  if (is_held_back) WakeAt(shared_.now + kOthersStepWithin);
-  if (replay_ && replay_->has_due() && !is_held_back && shared_.batch.HasRoom(backend_.id)) {
-    for (exec::Letter& letter : replay_->TakeDue()) {
-      const auto stream = std::min<uint16_t>(letter.stream, backend_.streams - 1);
-      shared_.batch.Send(backend_.id, {0, std::move(letter.payload), stream, letter.payload_protocol}, 0);
-    }
-    is_changed_ = true;
-  }
-  if (replay_ && !released_at_ && (!replay_->done() || replay_->has_due())) {
-    if (IsPast(backend_.opened_at + 2 * shared_.settings.dead_after))
-      GiveUp("its new backend has not answered the opening exchange");
-    return;
-  }
-  SetMoving(false);
-  const bool has_room = peer_.is_up() && shared_.batch.HasRoom(peer_.id);
-  if (reset_ && has_room) SendOwnToPeer(reset_->TakeDue());
-  if (reset_ && reset_->is_awaited() && !reset_->has_due()) {
-    reset_sent_at_ = reset_sent_at_.value_or(shared_.now);
-    if (IsPast(*reset_sent_at_ + exec::Reset::kAcknowledgedWithin)) {
-      reset_->TakeForIgnored();
-      is_changed_ = true;
-    }
-  }
-  if (reset_ && !reset_->is_done() && EncodedSize(*reset_) > kLargestReset)
-    return GiveUp("it has ignored a Reset, and has too many UEs to be followed");
-  if (!replay_) return;
-
-  replayed_at_ = replayed_at_.value_or(shared_.now);
-  const bool needs_others = transcript_.protocol() == exec::Protocol::kM3ua || replay_->is_of_relay();
-  if (!released_at_ && needs_others && !shared_.moving.empty() && !IsPast(*replayed_at_ + kOthersFollowWithin)) return;
-  released_at_ = released_at_.value_or(shared_.now);
-  // A new Origin-State-Id tells a Diameter peer that the sessions are gone. A relay has none.
-  hides_restart_ =
-      transcript_.origin_state() != 0 && (shared_.settings.on_move == OnMove::kKeep || replay_->is_of_relay());
-  if (!IsPast(*released_at_ + kAnnouncementsFollowWithin) || !has_room) return;
-  replay_->EndQuiet();
-  SendOwnToPeer(replay_->TakeNews());
-  if (!replay_->is_spent()) return;
-  replay_.reset();
-  is_changed_ = true;
+  succession_.BeginMove();
 }
 
 // The peer learns that its backend is gone, as it would without us.
@@ -271,7 +194,8 @@ void Bridge::Hurry() { hurried_at_ = hurried_at_.value_or(shared_.now); }
 
 void Bridge::CloseLegs() {
   using exec::Ending;
-  if (ending_ == Ending::kNone && peer_.is_finished() && !has_owed_to_give() && (!is_moving() || backend_.id == 0)) {
+  if (ending_ == Ending::kNone && peer_.is_finished() && !has_owed_to_give() &&
+      (!succession_.is_moving() || backend_.id == 0)) {
     ending_ = peer_.end->reason == client::CloseReason::kShutdown ? Ending::kShutdown : Ending::kAbort;
     is_changed_ = true;
   }
@@ -282,7 +206,7 @@ void Bridge::CloseLegs() {
     WakeAt(shared_.now);
   }
   if (ending_ == Ending::kNone) return;
-  SetMoving(false);
+  succession_.SetMoving(false);
   for (Leg* const leg : {&peer_, &backend_}) {
     if (!leg->is_up() || leg->closed_by >= ending_) continue;
     if (ending_ == Ending::kShutdown || is_late || IsFlushed(*leg)) Close(*leg, ending_);

@@ -14,10 +14,10 @@ Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, clie
       budget_{table_limit},
       checkpoint_(Decode(resumed.checkpoint)),
       copies_(host.core, host.random, host.settings.retain_for, now, checkpoint_.copies),
-      shared_{host.settings, now_,      time_,         host.core.lineage().number(),
-              host.random,   host.log,  host.counters, batch_,
-              budget_,       backends_, source_ports_, listing_,
-              copies_} {
+      shared_{host.settings, now_,        time_,         host.core.lineage().number(),
+              host.random,   host.log,    host.counters, batch_,
+              budget_,       backends_,   source_ports_, listing_,
+              copies_,       successions_} {
   resumed.table.Compact();
   Load(resumed.table);
   backends_.Reconfigure();
@@ -38,7 +38,7 @@ void Pool::Load(const client::Entries& table) {
   for (const ByteView stored : all(Kind::kBackend)) backends_.Load(stored);
   for (const ByteView stored : all(Kind::kSourcePort)) source_ports_.Load(stored);
   for (const ByteView stored : all(Kind::kBridge)) {
-    if (std::unique_ptr<Bridge> bridge = Bridge::Load(shared_, stored)) Enter(std::move(bridge));
+    if (auto bridge = std::make_unique<Bridge>(shared_); bridge->Load(stored)) Enter(std::move(bridge));
   }
   for (const ByteView stored : all(Kind::kOwed)) {
     Owed::Item item;
@@ -210,14 +210,14 @@ void Pool::StepBridges() {
     slot.wake_at = kNever;
     Wake(slot);
   }
-  const bool were_moving = !shared_.moving.empty();
+  const bool were_moving = !successions_.moving.empty();
   for (size_t left = due_.size(); left > 0 && !batch_.is_full(); --left) {
     Slot& slot = *due_.front();
     due_.pop_front();
     slot.is_due = false;
     StepBridge(slot);
   }
-  if (were_moving && shared_.moving.empty()) WakeAll(/*only_held_up=*/true);
+  if (were_moving && successions_.moving.empty()) WakeAll(/*only_held_up=*/true);
 }
 
 // While no backend takes peers, the pair refuses their handshakes, so that they turn to another node.
@@ -275,7 +275,7 @@ bool Pool::is_at_rest() const {
   const auto is_settled = [](const auto& each) {
     return !each.second.bridge->is_held_up() && each.second.bridge->backend_leg() != 0;
   };
-  return events_.empty() && strays_.empty() && listing_.is_empty() && shared_.moving.empty() &&
+  return events_.empty() && strays_.empty() && listing_.is_empty() && successions_.moving.empty() &&
          std::ranges::all_of(slots_, is_settled);
 }
 

@@ -63,9 +63,8 @@ class Bridges : public ::testing::Test, client::Transport, Random, EventLog {
   void TakeOver(Bridge& bridge) {
     Bytes stored;
     Encoder{stored}(bridge);
-    const std::unique_ptr<Bridge> loaded = Bridge::Load(shared_, stored);
     std::destroy_at(&bridge);
-    std::construct_at(&bridge, std::move(*loaded));
+    std::construct_at(&bridge, shared_)->Load(stored);
   }
   void EndCheck() { backends.OnDown({backends.Named("one").check.association()}); }
   bool IsClosed(Association leg) const {
@@ -130,8 +129,9 @@ class Bridges : public ::testing::Test, client::Transport, Random, EventLog {
   TableBudget budget_;
   SourcePorts ports_{settings, batch};
   Listing listing_{core, batch, budget_, *this};
-  Bridge::Shared shared_{settings, now,     time_,    1,      *this,    *this, counters,
-                         batch,    budget_, backends, ports_, listing_, copies};
+  Succession::Shared successions_{settings, now};
+  Bridge::Shared shared_{settings, now,     time_,    1,      *this,    *this,  counters,
+                         batch,    budget_, backends, ports_, listing_, copies, successions_};
   Association last_id_ = 0;
   uint64_t last_tsn_ = 0;
   size_t requests_seen_ = 0;

@@ -1,0 +1,115 @@
+#pragma once
+
+#include "proxy/batch.h"
+#include "proxy/settings.h"
+#include "replay/contract.h"
+#include "replay/registration_order.h"
+#include "replay/reset.h"
+
+namespace hitless::proxy {
+
+// What one peer's protocol needs when its backend is replaced: the transcript of its opening exchange, the replay of
+// that to the next backend, and the Reset that tells a radio node. The rules themselves are those of exec/replay/.
+//
+// It sees each message that passes its bridge, and says which must wait or must not pass. It knows nothing of dials,
+// copies or the operator's list.
+class Succession {
+ public:
+  // What all the peers of a pool share.
+  struct Shared {
+    const PoolSettings& settings;
+    const Instant& now;
+    absl::flat_hash_set<Succession*> moving;    // Each has lost one backend, and is not ready on the next.
+    exec::RegistrationOrder<Succession> order;  // of their replays
+    uint64_t moment = 0;                        // see exec::Seniority
+  };
+
+  // The bridge, as far as a succession may use it.
+  class Ends {
+   public:
+    virtual bool has_backend() const = 0;  // whose leg is up, and which the peer is not leaving
+    virtual Instant backend_opened_at() const = 0;
+    virtual bool has_peer() const = 0;
+    virtual const std::deque<client::Event>& waiting_from_peer() const = 0;
+    virtual std::pair<uint16_t, uint16_t> ports() const = 0;  // the listener's and the backend's
+    virtual bool HasRoomToBackend() = 0;
+    virtual bool HasRoomToPeer() = 0;
+    virtual void SendOwnToBackend(exec::Letter letter) = 0;
+    virtual void SendOwnToPeer(exec::Letter letter) = 0;
+    virtual void GiveUp(std::string_view why) = 0;  // The peer is shut down.
+    virtual void WakeAt(Instant at) = 0;
+    virtual bool IsPast(Instant deadline) = 0;  // If not, the bridge wakes then.
+
+   protected:
+    ~Ends() = default;
+  };
+
+  // What becomes of one of the peer's messages.
+  enum class Admission : uint8_t {
+    kPasses,
+    kVoid,    // A Reset has ended what it is about.
+    kIsOurs,  // It answers the proxy's own Reset.
+  };
+  // What becomes of a message that a backend's leg has given back.
+  enum class Return : uint8_t {
+    kReplayed,  // The next backend gets what still counts of it, by the replay.
+    kAboutUe,   // It names a UE's connection, which the next backend does not have.
+    kTraffic,
+  };
+
+  Succession(Shared& shared, Ends& ends) : shared_(shared), ends_(ends) {}
+  void OnLoaded(bool has_lost_backend);
+  // Returns whether the stored fields have changed since the last call.
+  bool TakeChanged() { return std::exchange(is_changed_, false); }
+  void PrepareToSave() { saved_transcript_ = transcript_.Save(); }
+
+  exec::Protocol ProtocolOf(const client::Message& message) const;
+  // For each of the peer's messages, as soon as it has come.
+  void OnArrival(const client::Message& message);
+  // Whether the peer's next message must wait, though the backend is ready.
+  bool HoldsBack(const client::Message& message) const;
+  // For each of the peer's messages, in its turn. It may change the message.
+  Admission Admit(client::Message& message);
+  // For each of the backend's messages. Returns whether it is for the peer, and may change it.
+  bool OnWritten(client::Message& message, bool is_backend_left);
+  // For each message, just before it is sent to the peer.
+  void OnSendingToPeer(const client::Message& message);
+  Return JudgeReturned(const client::Message& message) const;
+  // Whether the message is of no use once its association has ended, so that it need not be listed.
+  bool EndsWithAssociation(const client::Message& message) const;
+
+  const char* WhyNoMove() const;  // null if the peer can be moved
+  void BeginMove();
+  void OnBackendUp();
+  void Step();
+  void SetMoving(bool is_moving);
+  bool is_moving() const { return shared_.moving.contains(this); }
+  bool is_replaying() const { return replay_ && !released_at_; }  // The peer's messages must wait.
+  const exec::Replay* begun_replay() const;                       // to the next backend
+
+  // They end the bridge's entry in the table.
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.hides_restart_, self.saved_transcript_, self.replay_, self.reset_);
+  }
+
+ private:
+  void Observe(exec::Party from, const client::Message& message);
+  void SendToPeer(std::vector<exec::Letter> letters);
+
+  Shared& shared_;
+  Ends& ends_;
+
+  // These are in the table.
+  bool hides_restart_ = false;
+  Bytes saved_transcript_;
+  std::optional<exec::Replay> replay_;
+  std::optional<exec::Reset> reset_;
+
+  exec::Transcript transcript_;
+  bool is_changed_ = false;
+  std::optional<Instant> replayed_at_;
+  std::optional<Instant> released_at_;  // for the peer's messages, after a replay
+  std::optional<Instant> reset_sent_at_;
+};
+
+}  // namespace hitless::proxy

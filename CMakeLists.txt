@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(hitless VERSION 3.0.0 LANGUAGES C CXX)
+project(hitless VERSION 3.1.0 LANGUAGES C CXX)
 
 include(cmake/Toolchain.cmake)
 include(cmake/Bpf.cmake)

@@ -37,9 +37,8 @@ bool AnswersBothMachines(const PeerTable::Peer& peer, const PeerTable::Way& way)
 
 }  // namespace
 
-// A primary of 2.0.1 would refuse a switchover for a failure, and so stop the upgrade half-way.
 bool AdoptionCheck::HasTrials() const {
-  if (context_.mate.format() < FormatLevel::k3_0) return false;
+  if (context_.mate.format() < kOldestFormat) return false;
   return context_.steering.shadows() || MayBorrowAddress(context_);
 }
 

@@ -132,7 +132,7 @@ void Follower::AdvanceSnapshot() {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
-    if (log_.format() > kOldestFormat) Restate(FormatRaised{log_.format()});
+    Restate(FormatRaised{log_.format()});
     Restate(SnapshotEnded{{},
                           {},
                           log_.replica().mailboxes.releases().Image(),

@@ -110,7 +110,7 @@ struct OnDisk {
   }
 };
 
-// From FormatLevel::k3_0 on, this takes the place of many Relay. It has only plain DATA and SACKs.
+// This takes the place of many Relay. It has only plain DATA and SACKs.
 struct Relays {
   static constexpr uint8_t kType = 12;
   std::vector<sctp::Datagram> datagrams;

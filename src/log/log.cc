@@ -15,7 +15,7 @@ void Log::RaiseFormat(FormatLevel level) {
 }
 
 void Log::BeginFork(size_t parts, bool marks_parts) {
-  marked_parts_ = marks_parts && format() >= FormatLevel::k3_0 ? parts : 0;
+  marked_parts_ = marks_parts ? parts : 0;
   for (Follower* follower : followers_) follower->BeginFork(parts);
 }
 

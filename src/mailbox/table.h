@@ -21,7 +21,7 @@ struct TableChanged {
   uint64_t forgotten_through = 0;
   Bytes changes;
   bool restores = false;              // Its keys are restored ones.
-  bool all_leave_tombstones = false;  // of its deletions. Only from FormatLevel::k3_0 on.
+  bool all_leave_tombstones = false;  // of its deletions.
   static void Fields(auto& self, auto&& visit) {
     visit(self.application, self.writer.seat, self.writer.seats, self.after, self.forgotten_through, self.changes,
           Appended(self.restores), Appended(self.all_leave_tombstones));

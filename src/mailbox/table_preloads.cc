@@ -6,7 +6,7 @@ Instant TablePreloads::Step(Instant now, const std::string& application, std::sp
   constexpr size_t kMostUnsent = 256 * kKiB;  // The worker's deliveries wait behind it.
   constexpr Duration kBetweenLooks = 1ms;
   constexpr Duration kKeptFor = 3 * frame::YieldAsked::kPatience;
-  if (!service_.store.FindTable(application) || service_.recorder.format() < FormatLevel::k3_0) return kNever;
+  if (!service_.store.FindTable(application)) return kNever;
   size_t sent = 0;
   Instant deadline = kNever;
   for (const auto& [id, connection] : connections_) {

@@ -88,8 +88,7 @@ void Standby::OnBatch(std::unique_ptr<sctp::SortedPackets> packets) {
 // The fork takes the routine packets, if this is a routine moment. The others follow them one by one.
 void Standby::TakeBatches() {
   const AwakeTime awake = context_.watch.awake();
-  const bool is_routine =
-      linked() && context_.mate.format() >= FormatLevel::k3_0 && !context_.ReadsWhatWaited() && !MayDriveAway();
+  const bool is_routine = linked() && !context_.ReadsWhatWaited() && !MayDriveAway();
   const size_t due =
       awake >= sifted_at_ + kSiftEvery ? tail_.BatchesBefore(awake - kSiftAfter - context_.mate.distance()) : 0;
   if (due > 0) sifted_at_ = awake;

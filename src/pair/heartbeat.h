@@ -81,7 +81,7 @@ struct NodeStatus {
   bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
   uint64_t other_store = 0;     // see ArbiterMove
   SpoolsHeld spools;
-  FormatLevel format{};              // the latest that the sender knows; read it with Mate::format
+  FormatLevel format{};              // the latest that the sender knows
   Findings findings;                 // from a follower, of the checks that a machine makes alone
   std::optional<Judgement> verdict;  // from a primary
   std::optional<Vote> vote;          // from a joining node; it holds for `reading`

@@ -79,13 +79,6 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   return true;
 }
 
-// Version 2.0.0 states the same level as 2.0.1, but its heartbeat ends before the last field of that level.
-FormatLevel Mate::format() const {
-  const FormatLevel stated = node_status().format;
-  const bool is_short = stated == FormatLevel::k2_0_1 && !node_status().fitness.digests.others;
-  return is_short ? FormatLevel::kUnknown : stated;
-}
-
 void Mate::NoteOwnPause() {
   const bool was_missed = ours_.sequence > 0 && watch_.now() - ours_.sent.at > shared().suspect_after;
   if (was_missed) woke_at_ = watch_.awake();

@@ -47,14 +47,14 @@ class Mate {
   bool said_nothing_new() const { return said_nothing_new_; }
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
   // The latest level that it knows, as it last said.
-  FormatLevel format() const;
+  FormatLevel format() const { return node_status().format; }
   // A primary needs its mate to know the level that is in force in its log.
   void SetNeededFormat(FormatLevel level) { needed_format_ = level; }
   // It is heard, and knows less. Neither node follows the other, and neither gives the other up.
   bool is_too_old() const { return alive() && format() < needed_format_; }
   static constexpr char kTooOld[] =
-      "one machine's version is too old for the other: 3.0.0 pairs with nothing before 2.0.1, and with 2.0.1 only "
-      "until both machines have run 3.0.0";
+      "one machine's version is too old for the other: 3.1.0 pairs with nothing before 3.0.0, and with 3.0.0 only "
+      "until both machines have run 3.1.0";
   // Its host has said so. Otherwise a mate that is not alive is only suspected.
   bool has_died() const { return has_died_; }
   // And it revealed nothing that this standby lacks.

@@ -129,15 +129,14 @@ void Coordinator::Settle(const Situation& situation) {
   }
   mailbox::ReleasesSettled news{.through = releases.settled(), .seals = std::exchange(decisions_.seals, {})};
   std::erase_if(news.seals, [&](const mailbox::Seal& seal) { return !releases.seals().IsNew(seal); });
-  if (situation.keepers != releases.keepers() && situation.log->format() >= FormatLevel::k3_0)
-    news.keepers = situation.keepers;
+  if (situation.keepers != releases.keepers()) news.keepers = situation.keepers;
   if (!news.seals.empty() || !news.keepers.empty()) situation.log->Record(news);
   if (!settlement_ && releases.settled() < releases.last()) settlement_ = {gate_.Mark(), releases.last()};
 }
 
-// One lineage in a turn. A successor of version 2.0.1 knows no seals, and would need the names.
+// One lineage in a turn.
 void Coordinator::Forget(const Situation& situation) {
-  if (!may_forget_ || situation.log->format() < FormatLevel::k3_0) return;
+  if (!may_forget_) return;
   const mailbox::Releases& releases = situation.store->releases();
   const std::vector<Lineage> remembered = RememberedForLibraries(releases);
   for (const auto& [serial, piece] : releases.pieces()) {

@@ -11,7 +11,7 @@ class Upgrade : public WalOnDisk {
   Upgrade() {
     pair.wal_always = true;
     pair.writes_spools = true;
-    pair.formats = {k2_0_1, k2_0_1};
+    pair.formats = {k3_0, k3_0};
     pair.on_event = [this](std::string_view event) { refusals += event == "link_version" ? 1 : 0; };
   }
 
@@ -23,9 +23,9 @@ class Upgrade : public WalOnDisk {
     pair.RunFor(3s);
   }
   void FormUpgraded() {
-    pair.formats = {k3_0, k3_0};
+    pair.formats = {k3_1, k3_1};
     pair.Form();
-    ASSERT_EQ(LevelOn(Side::kA), k3_0);
+    ASSERT_EQ(LevelOn(Side::kA), k3_1);
   }
   FormatLevel LevelOn(Side side) const { return pair.node(side).copies().back()->format; }
   Role RoleOf(Side side) const { return pair.node(side).role(); }
@@ -35,65 +35,65 @@ class Upgrade : public WalOnDisk {
 
 TEST_F(Upgrade, RaisesTheLevelOnceTheSecondMachineIsInSync) {
   pair.Form();
-  RestartWith(Side::kB, k3_0);
-  EXPECT_EQ(LevelOn(Side::kB), k2_0_1);
-  RestartWith(Side::kA, k3_0);
-  for (const Side side : kSides) EXPECT_EQ(LevelOn(side), k3_0);
+  RestartWith(Side::kB, k3_1);
+  EXPECT_EQ(LevelOn(Side::kB), k3_0);
+  RestartWith(Side::kA, k3_1);
+  for (const Side side : kSides) EXPECT_EQ(LevelOn(side), k3_1);
   EXPECT_EQ(refusals, 0);
 }
 
 TEST_F(Upgrade, CanBeUndoneThoughTheNewVersionHasServedAlone) {
   pair.Form();
-  RestartWith(Side::kB, k3_0);
-  RestartWith(Side::kA, k2_0_1);
+  RestartWith(Side::kB, k3_1);
+  RestartWith(Side::kA, k3_0);
   ASSERT_EQ(RoleOf(Side::kB), Role::kPrimary);
   EXPECT_EQ(RoleOf(Side::kA), Role::kStandby);
-  EXPECT_EQ(LevelOn(Side::kB), k2_0_1);
-  RestartWith(Side::kB, k2_0_1);
+  EXPECT_EQ(LevelOn(Side::kB), k3_0);
+  RestartWith(Side::kB, k3_0);
   EXPECT_EQ(RoleOf(Side::kB), Role::kStandby);
 }
 
 TEST_F(Upgrade, IsNotCompleteWhileTheSecondMachineCannotCatchUp) {
   pair.Form();
-  RestartWith(Side::kB, k3_0);
+  RestartWith(Side::kB, k3_1);
   pair.carries_log = [](pair::Network) { return false; };
-  RestartWith(Side::kA, k3_0);
-  EXPECT_EQ(LevelOn(Side::kB), k2_0_1);
+  RestartWith(Side::kA, k3_1);
+  EXPECT_EQ(LevelOn(Side::kB), k3_0);
 }
 
 TEST_F(Upgrade, IsNotCompleteWhileAMachineIsInMaintenance) {
-  pair.formats = {k3_0, k2_0_1};
+  pair.formats = {k3_1, k3_0};
   pair.Form();
   pair.Kill(Side::kB);
-  pair.formats[Index(Side::kB)] = k3_0;
+  pair.formats[Index(Side::kB)] = k3_1;
   pair.Start(Side::kB);
   pair.SetMaintenance(Side::kB, true);
   pair.RunFor(3s);
   ASSERT_EQ(RoleOf(Side::kB), Role::kStandby);
-  EXPECT_EQ(LevelOn(Side::kA), k2_0_1);
+  EXPECT_EQ(LevelOn(Side::kA), k3_0);
   pair.SetMaintenance(Side::kB, false);
   pair.RunFor(100ms);
-  EXPECT_EQ(LevelOn(Side::kB), k3_0);
+  EXPECT_EQ(LevelOn(Side::kB), k3_1);
 }
 
 TEST_F(Upgrade, OfASingleGatewayIsCompleteAtOnce) {
   pair.configure = [](pair::Config& config) { config.single = true; };
-  pair.formats = {k3_0, k3_0};
+  pair.formats = {k3_1, k3_1};
   pair.Start(Side::kA);
   pair.RunFor(1s);
-  EXPECT_EQ(LevelOn(Side::kA), k3_0);
+  EXPECT_EQ(LevelOn(Side::kA), k3_1);
 }
 
 TEST_F(Upgrade, KeepsTheEarlierVersionOutOnceItIsComplete) {
   FormUpgraded();
   tag = pair.Open(Side::kA).value();
-  RestartWith(Side::kB, k2_0_1);
+  RestartWith(Side::kB, k3_0);
   EXPECT_FALSE(pair.arbiter().record->standby);
   EXPECT_GT(refusals, 0);
   EXPECT_TRUE(IsSackedWithin(100ms));
-  RestartWith(Side::kB, k3_0);
+  RestartWith(Side::kB, k3_1);
   EXPECT_EQ(RoleOf(Side::kB), Role::kStandby);
-  EXPECT_EQ(LevelOn(Side::kB), k3_0);
+  EXPECT_EQ(LevelOn(Side::kB), k3_1);
 }
 
 TEST_F(Upgrade, OutlastsTheProcessOfALonePrimary) {
@@ -105,7 +105,7 @@ TEST_F(Upgrade, OutlastsTheProcessOfALonePrimary) {
   pair.Start(Side::kA);
   pair.RunFor(1s);
   ASSERT_EQ(pair.arbiter().record->reason, pair::Reason::kResumed);
-  EXPECT_EQ(LevelOn(Side::kA), k3_0);
+  EXPECT_EQ(LevelOn(Side::kA), k3_1);
 }
 
 TEST_F(Upgrade, OutlastsTheLineageThoughOneMachineReturnsAlone) {
@@ -114,11 +114,11 @@ TEST_F(Upgrade, OutlastsTheLineageThoughOneMachineReturnsAlone) {
   pair.Start(Side::kA);
   pair.RunFor(30s);
   ASSERT_EQ(pair.arbiter().record->reason, pair::Reason::kColdStart);
-  EXPECT_EQ(LevelOn(Side::kA), k3_0);
+  EXPECT_EQ(LevelOn(Side::kA), k3_1);
 }
 
 TEST_F(Upgrade, IsNotCompletedByAColdStart) {
-  pair.formats = {k3_0, k2_0_1};
+  pair.formats = {k3_1, k3_0};
   pair.Form();
   for (const Side side : kSides) pair.PowerOff(side);
   pair.Start(Side::kA);

@@ -497,7 +497,7 @@ TEST_P(UnequalDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
   EXPECT_EQ(MessagesResumed(), tsn);
 }
 
-// Its side, and the level that it states: versions 1.0.0 and 2.0.0 state 0 and 2, and neither sends the last digest.
+// Its side, and the level that it states: version 1.0.0 states 0, and 2.0.0 and 2.0.1 state 2.
 class MateThatIsTooOld : public WalOnDisk, public testing::WithParamInterface<std::tuple<Side, uint8_t>> {};
 
 INSTANTIATE_TEST_SUITE_P(On, MateThatIsTooOld, testing::Combine(testing::ValuesIn(kSides), testing::Values(0, 2)));
@@ -512,7 +512,6 @@ TEST_P(MateThatIsTooOld, IsRefusedWithTheWayToUpgradeAndTheTrafficGoesOn) {
     pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
     if (heartbeat.node_status.member.side == std::get<Side>(GetParam())) {
       heartbeat.node_status.format = FormatLevel{std::get<uint8_t>(GetParam())};
-      heartbeat.node_status.fitness.digests.others.reset();
     }
     bytes.clear();
     AppendRecord(bytes, heartbeat);
@@ -524,7 +523,7 @@ TEST_P(MateThatIsTooOld, IsRefusedWithTheWayToUpgradeAndTheTrafficGoesOn) {
   EXPECT_EQ(pair.node(Side::kB).status().associations, 0u);
   EXPECT_TRUE(IsSackedWithin(100ms));
   const std::string why = pair.node(Other(std::get<Side>(GetParam()))).status().why_unprotected;
-  EXPECT_NE(why.find("nothing before 2.0.1"), std::string::npos);
+  EXPECT_NE(why.find("nothing before 3.0.0"), std::string::npos);
 }
 
 class OptionalDisks : public TwoDisks {

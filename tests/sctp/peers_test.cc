@@ -70,7 +70,6 @@ TEST_P(Peers, LimitOfANamedPeerCoversAllItsAddressesAndSparesARestart) {
 }
 
 TEST_P(Peers, TimersOfAPeerHoldForItsOpenAndItsNewAssociationsAlone) {
-  gateway.format_level = FormatLevel::k3_0;
   TryToConnect(peer);
   TryToConnect(other);
   gateway.config.peers = {{.name = "east",

@@ -23,7 +23,7 @@ SsnByStream Decoded(ByteView bytes) {
   return numbers;
 }
 
-TEST(SsnByStream, CountsLikeAListOfAllStreamsAndIsWrittenAsOneForAnEarlierVersion) {
+TEST(SsnByStream, CountsLikeAListOfAllStreamsAndReadsOneThatAnEarlierVersionStored) {
   std::mt19937 random(1);
   SsnByStream numbers(UINT16_MAX);
   std::vector<Ssn> list(UINT16_MAX);
@@ -31,16 +31,13 @@ TEST(SsnByStream, CountsLikeAListOfAllStreamsAndIsWrittenAsOneForAnEarlierVersio
     const auto stream = static_cast<uint16_t>(random() % (count % 2 == 0 ? 40 : UINT16_MAX));
     ASSERT_EQ(numbers.Advance(stream), std::exchange(list[stream], list[stream].next()));
   }
-  EXPECT_EQ(Encoded(numbers), Encoded(list));
   EXPECT_TRUE(Decoded(Encoded(list)) == numbers);
-  numbers.EncodeFor(FormatLevel::k3_0);
   EXPECT_TRUE(Decoded(Encoded(numbers)) == numbers);
   EXPECT_TRUE(Decoded(Encoded(numbers)).IsValid());
 }
 
 TEST(SsnByStream, UnusedStreamsTakeNoRoom) {
   SsnByStream numbers(UINT16_MAX);
-  numbers.EncodeFor(FormatLevel::k3_0);
   for (const uint16_t stream : {0, 1, UINT16_MAX - 1}) numbers.Advance(stream);
   EXPECT_LT(EncodedSize(numbers), 100U);
 }

@@ -78,7 +78,7 @@ AssociationId Initiator::Open(const Dial& dial, uint64_t connect_context) {
     addresses.list.push_back({.ip = ip, .udp_port = udp_port, .confirmed = true});
   }
   ++context_.counters.dials;
-  context_.recorder.RecordOpened(std::move(image));
+  context_.recorder.Record(Opened{std::move(image)});
   Begin(*context_.store.table().Find(id));
   return id;
 }
@@ -258,7 +258,7 @@ void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
   }
   image.control.state = State::kCookieEchoed;
   image.control.peer_cookie.assign(offer->state_cookie.begin(), offer->state_cookie.end());
-  context_.recorder.RecordOpened(std::move(image));
+  context_.recorder.Record(Opened{std::move(image)});
   Begin(tcb, offer->unrecognized);
 }
 

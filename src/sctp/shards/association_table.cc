@@ -68,7 +68,7 @@ const Tcb& AssociationTable::Establish(Image image, CookieStamp cookie_stamp) {
   image.control.peer_cookie = {};
   image.control.opened_at = common_.config.clock_origin + common_.now.time_since_epoch();
   context().work += work::kOpeningOrClosing;
-  context().recorder.RecordOpened(std::move(image));
+  context().recorder.Record(Opened{std::move(image)});
   const Tcb& tcb = *common_.store.table().Find(id);
   last_trial_at_ = std::max(last_trial_at_, common_.now - kTrialsAtOnce * kBetweenTrials) + kBetweenTrials;
   ShardFor(id).Begin(tcb).PostponeTrials(last_trial_at_);

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "base/format_level.h"
 #include "base/random.h"
 #include "sctp/state/accounts.h"
 #include "sctp/state/standing_orders.h"
@@ -249,11 +250,6 @@ class Recorder {
   virtual void RecordFresh(SendQueued&& fact) { Record(std::move(fact)); }
   // That is in force for the facts that it takes.
   virtual FormatLevel format() const { return kOldestFormat; }
-
-  void RecordOpened(Image image) {
-    image.EncodeFor(format());
-    Record(Opened{std::move(image)});
-  }
 };
 
 // The first fact of a new lineage.

@@ -106,7 +106,6 @@ void Snapshot::RestateImage(const Tcb& tcb, Part& part, Recorder& out) const {
   if (tcb.id > walked_) part.restated.Insert(tcb.id);
   Image& image = std::get<ImageRestated>(part.image).image;
   tcb.CopyTo(image);
-  image.EncodeFor(out_.format());
   out.Record(part.image);
   const std::span<const PeerAsconf> earlier = store_.EarlierAsconfsOf(tcb.id);
   for (const PeerAsconf& each : earlier) out.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});

@@ -29,10 +29,6 @@ struct Image {
   bool IsValid() const {
     return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.IsValid() && outbound.IsValid();
   }
-  void EncodeFor(FormatLevel format) {
-    inbound.next_ssn.EncodeFor(format);
-    outbound.next_ssn.EncodeFor(format);
-  }
   static void Fields(auto& self, auto&& visit) {
     std::array<uint8_t, 10> unused{};
     visit(self.control, self.inbound, self.outbound, Appended(unused), Appended(self.control.addresses.translated),

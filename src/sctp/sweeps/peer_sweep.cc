@@ -125,7 +125,7 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
   Affiliation peer = Affiliation::Of(context_.config, tcb.peer.origin);
   const bool changed = peer != tcb.peer;
   std::optional timers = GroupFor(context_.config, tcb.peer.origin, tcb.group);
-  if (timers == tcb.group || context_.recorder.format() < FormatLevel::k3_0) timers.reset();
+  if (timers == tcb.group) timers.reset();
   if (changed || timers) context_.recorder.Record(Reaffiliated{tcb.id, std::move(peer), std::move(timers)});
   context_.exclusive().memory.Review(tcb, changed);
   absl::InlinedVector<IpAddress, kMaxPeerAddresses + 1> addresses = {tcb.peer.origin};

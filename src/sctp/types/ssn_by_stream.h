@@ -6,7 +6,6 @@
 #include <array>
 #include <utility>
 
-#include "base/format_level.h"
 #include "wire/types.h"
 
 namespace hitless::sctp {
@@ -33,23 +32,16 @@ class SsnByStream {
   bool AreAllFirst() const { return std::ranges::all_of(pages_, &Page::is_unused); }
   bool IsValid() const;
 
-  // Before 3.0 it is written as a list of all streams. That is the default, and no part of its value.
-  void EncodeFor(FormatLevel format) { writes_pages_ = format >= FormatLevel::k3_0; }
-
   friend bool operator==(const SsnByStream& a, const SsnByStream& b);
-  static void Fields(const SsnByStream& self, auto&& write) {
-    if (self.writes_pages_) return write(kPagesFollow | self.streams_, self.pages_);
-    write(uint32_t{self.streams_});
-    for (uint16_t stream = 0; stream < self.streams_; ++stream) write(self[stream]);
-  }
+  static void Fields(const SsnByStream& self, auto&& write) { write(kPagesFollow | self.streams_, self.pages_); }
+  // Versions before 3.0 stored a list of all streams.
   static void Fields(SsnByStream& self, auto&& read) {
     uint32_t count = 0;
     read(count);
     self.pages_.clear();
     self.streams_ = static_cast<uint16_t>(count);
-    self.writes_pages_ = (count & kPagesFollow) != 0;
     self.has_too_many_ = (count & ~kPagesFollow) > UINT16_MAX;
-    if (self.writes_pages_) return read(self.pages_);
+    if ((count & kPagesFollow) != 0) return read(self.pages_);
     for (uint16_t stream = 0; stream < self.streams_ && read.ok(); ++stream) {
       wire::Ssn ssn;
       read(ssn);
@@ -90,7 +82,6 @@ class SsnByStream {
 
   absl::InlinedVector<Page, 1> pages_;  // by number
   uint16_t streams_ = 0;
-  bool writes_pages_ = false;
   bool has_too_many_ = false;  // as it was read
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/promise.h"
 #include "health/verdict.h"
+#include "host/daemon/ownership.h"
 #include "host/system/clock.h"
 
 namespace hitless::cli {
@@ -51,7 +52,8 @@ host::Config AsHeldNow(host::Config config) {
   if (!spare.ok() || config.away) {
     // What it has left of a pair that is not its own is in a folder for that pair.
     const std::filesystem::path folder = host::Seated(config, {config.node.pair.side}).state_dir;
-    if (std::error_code unseen; std::filesystem::exists(folder, unseen)) config.state_dir = folder;
+    const bool is_anothers = host::ReadOwner(config.state_dir).value_or(config.pair) != config.pair;
+    if (std::error_code unseen; is_anothers || std::filesystem::exists(folder, unseen)) config.state_dir = folder;
     return config;
   }
   const Side side = spare->at("node") == config.machines.front().name ? Side::kA : Side::kB;

@@ -6,6 +6,7 @@
 #include "cli/spool_export.h"
 #include "cli/spool_filter.h"
 #include "cli/spool_removal.h"
+#include "host/daemon/ownership.h"
 #include "host/spool/disk_folder.h"
 #include "host/spool/spool_json.h"
 #include "host/system/errors.h"
@@ -13,6 +14,15 @@
 
 namespace hitless::cli {
 namespace {
+
+// A spool does not name its pair, so its folder's note must.
+absl::Status CheckPairOfFolder(const host::Config& config) {
+  const std::string owner = host::ReadOwner(config.state_dir).value_or(config.pair);
+  if (owner == config.pair) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("The spools in {} are those of the pair {}, and not of {}. Name that pair's file with --config.",
+                  config.state_dir.string(), owner, config.pair));
+}
 
 // All of them, if `wanted` is empty. Those `in_memory` are named as their files would be.
 absl::StatusOr<std::vector<spool::SpoolId>> FindSpools(spool::Folder& folder, const std::vector<std::string>& wanted,
@@ -127,6 +137,7 @@ absl::StatusOr<std::vector<spool::Index>> OldestFirst(const host::Config& config
 }  // namespace
 
 Outcome SpoolList(const host::Config& config, Format format) {
+  if (absl::Status own = CheckPairOfFolder(config); !own.ok()) return own;
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   const auto on_disk = OldestFirst(config, folder, {});
   if (!on_disk.ok()) return on_disk.status();
@@ -156,6 +167,7 @@ Outcome SpoolList(const host::Config& config, Format format) {
 }
 
 Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
+  if (absl::Status own = CheckPairOfFolder(config); !own.ok()) return own;
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   std::set<std::string> in_memory;
   for (const Json& spool : SpoolsInMemory(config)) in_memory.insert(Text(spool.at("id")) + ".spool");
@@ -209,6 +221,7 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
 
 Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, Format format) {
   if (options.ids.empty()) return absl::InvalidArgumentError("No spool is named.");
+  if (absl::Status own = CheckPairOfFolder(config); !own.ok()) return own;
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   const auto ids = FindSpools(folder, options.ids);
   if (!ids.ok()) return ids.status();

@@ -88,7 +88,7 @@ absl::StatusOr<std::vector<std::string>> RemoveSpools(const host::Config& config
   for (const spool::Index& each : spools) {
     spool::Folder::Error error =
         spool::RemoveFiles(folder, each.label.id, permit);  // first, because the disk may be full
-    if (!error && (is_running || is_single)) error = folder.Append(MarkerOf(each, is_single), {});
+    if (!error && (is_running || is_single)) error = folder.Append(MarkerOf(each, is_single), 0, {});
     if (error) return absl::UnavailableError(*error);
   }
   if (absl::Status settled = is_running ? AwaitRemovals(pair, folder, spools) : absl::OkStatus(); !settled.ok())

@@ -205,7 +205,7 @@ Folder::Error Collection::WriteStep(Index& index, Spool::Draft& draft, uint64_t 
     AppendFrame(frames, index.label, draft.block(next->first));
   }
   end_stripe();
-  return folder_.Append(partial, stripes);
+  return folder_.Append(partial, index.file_size - stripes.size(), stripes);
 }
 
 Folder::Error Collection::WriteSome(Spool& spool, uint64_t wal_room) {

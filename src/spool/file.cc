@@ -57,12 +57,11 @@ std::optional<uint64_t> FindFrame(Folder& folder, SpoolId id, uint64_t offset) {
   Bytes marker;
   Encoder{marker}(id);
   for (int unreadable = 0; unreadable < kMostUnreadableWindows; offset += kWindow - marker.size()) {
-    const std::optional<Bytes> window = folder.Read(FileName(id), offset, kWindow);
-    unreadable = window ? 0 : unreadable + 1;
-    if (!window) continue;
-    const auto found = std::search(window->begin(), window->end(), marker.begin(), marker.end());
-    if (found != window->end()) return offset + (found - window->begin());
-    if (window->size() < kWindow) break;
+    const auto [window, unread_blocks] = ReadLegible(folder, FileName(id), offset, kWindow);
+    unreadable = unread_blocks == 0 ? 0 : unreadable + 1;
+    const auto found = std::search(window.begin(), window.end(), marker.begin(), marker.end());
+    if (found != window.end()) return offset + (found - window.begin());
+    if (window.size() < kWindow) break;
   }
   return std::nullopt;
 }
@@ -234,7 +233,7 @@ Folder::Error WriteCursor(Folder& folder, const Index& index) {
   Bytes frame;
   AppendChecked(frame, id, index.cursor);
   Folder::Error error = folder.Remove(partial);
-  if (!error) error = folder.Append(partial, frame);
+  if (!error) error = folder.Append(partial, 0, frame);
   if (!error) error = folder.Rename(partial, CursorName(id));
   if (error) folder.Remove(partial);
   return error;

@@ -18,7 +18,8 @@ class Folder {
   virtual std::optional<std::vector<std::string>> List() = 0;
   // Less than `size` at the end of the file, or if there is no file. Nothing after an error, which may pass.
   virtual std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) = 0;
-  virtual Error Append(const std::string& name, ByteView bytes) = 0;  // creates the file if need be
+  // Fails unless the file ends at `offset`. Only at offset zero is it created, so a file that has gone stays gone.
+  virtual Error Append(const std::string& name, uint64_t offset, ByteView bytes) = 0;
   virtual Error Rename(const std::string& from, const std::string& to) = 0;
   virtual Error Remove(const std::string& name) = 0;  // one that is not there is no error
   virtual std::optional<uint64_t> Room() = 0;         // the bytes that are free on its disk, if that is known

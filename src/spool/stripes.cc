@@ -1,6 +1,7 @@
 #include "spool/stripes.h"
 
 #include "base/codec.h"
+#include "base/read_around.h"
 
 namespace hitless::spool {
 namespace {
@@ -35,7 +36,24 @@ std::optional<Trailer> FindTrailer(Folder& folder, const std::string& name, uint
   }
 }
 
+std::optional<Trailer> ReadTrailer(Folder& folder, const std::string& name, uint64_t end_of_frames, uint64_t secret) {
+  const uint64_t padded = ToWholeBlocks(end_of_frames);
+  auto trailer = DecodeTrailer(folder.Read(name, padded, kTrailerSize).value_or(Bytes()), padded, secret);
+  return trailer && trailer->begin + trailer->parity.size() == end_of_frames ? trailer : std::nullopt;
+}
+
 }  // namespace
+
+Legible ReadLegible(Folder& folder, const std::string& name, uint64_t offset, size_t size) {
+  Bytes bytes(size);
+  const PartialRead read = ReadAround(offset, bytes, [&](uint64_t at, std::span<uint8_t> part) {
+    const std::optional<Bytes> found = folder.Read(name, at, part.size());
+    if (found) std::ranges::copy(*found, part.begin());
+    return found ? std::optional(found->size()) : std::nullopt;
+  });
+  bytes.resize(read.size);
+  return {std::move(bytes), read.unread_blocks};
+}
 
 void EndStripe(Bytes& frames, uint64_t offset, uint64_t secret) {
   Trailer trailer{~secret, offset};
@@ -48,9 +66,7 @@ void EndStripe(Bytes& frames, uint64_t offset, uint64_t secret) {
 std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret) {
   const std::optional<Trailer> trailer = FindTrailer(folder, name, offset, secret);
   if (!trailer || offset < trailer->begin || offset >= trailer->begin + trailer->parity.size()) return std::nullopt;
-  Bytes frames(ToWholeBlocks(trailer->parity.size()));
-  for (size_t done = 0; done < frames.size(); done += kDiskBlockSize)
-    std::ranges::copy(folder.Read(name, trailer->begin + done, kDiskBlockSize).value_or(Bytes()), &frames[done]);
+  Bytes frames = ReadLegible(folder, name, trailer->begin, trailer->parity.size()).bytes;
   frames.resize(trailer->parity.size());
   if (!trailer->parity.Mend(frames).mended_block) return std::nullopt;
   frames.erase(frames.begin(), frames.begin() + static_cast<ptrdiff_t>(offset - trailer->begin));
@@ -58,10 +74,12 @@ std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_
 }
 
 std::optional<uint64_t> EndOfStripe(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret) {
-  const uint64_t padded = ToWholeBlocks(offset);
-  const auto trailer = DecodeTrailer(folder.Read(name, padded, kTrailerSize).value_or(Bytes()), padded, secret);
-  if (!trailer || trailer->begin + trailer->parity.size() != offset) return std::nullopt;
-  return padded + kTrailerSize;
+  return ReadTrailer(folder, name, offset, secret) ? std::optional(ToWholeBlocks(offset) + kTrailerSize) : std::nullopt;
+}
+
+bool MendOnlyStripe(Folder& folder, const std::string& name, uint64_t secret, std::span<uint8_t> frames) {
+  const std::optional<Trailer> trailer = ReadTrailer(folder, name, frames.size(), secret);
+  return trailer && trailer->begin == 0 && trailer->parity.Mend(frames).is_whole;
 }
 
 }  // namespace hitless::spool

@@ -9,6 +9,12 @@
 // Version 2.0.0 wrote no parity. It steps over ours as it searches for the next frame.
 namespace hitless::spool {
 
+struct Legible {
+  Bytes bytes;  // with zeros for each block that the disk will not give up
+  size_t unread_blocks = 0;
+};
+Legible ReadLegible(Folder& folder, const std::string& name, uint64_t offset, size_t size);
+
 // Completes the stripe of `frames`, which begins at that offset of the file. No peer may know the `secret`.
 void EndStripe(Bytes& frames, uint64_t offset, uint64_t secret);
 
@@ -17,5 +23,8 @@ std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_
 
 // Where the stripe ends, if its frames end at `offset` and its parity can be read.
 std::optional<uint64_t> EndOfStripe(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret);
+
+// For a file that is one stripe. `frames` are what was read of them. Returns whether they are whole now.
+bool MendOnlyStripe(Folder& folder, const std::string& name, uint64_t secret, std::span<uint8_t> frames);
 
 }  // namespace hitless::spool

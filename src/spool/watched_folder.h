@@ -21,7 +21,9 @@ class WatchedFolder final : public Folder {
     return bytes;
   }
   std::optional<std::vector<std::string>> List() override { return folder_.List(); }
-  Error Append(const std::string& name, ByteView bytes) override { return folder_.Append(name, bytes); }
+  Error Append(const std::string& name, uint64_t offset, ByteView bytes) override {
+    return folder_.Append(name, offset, bytes);
+  }
   Error Rename(const std::string& from, const std::string& to) override { return folder_.Rename(from, to); }
   Error Remove(const std::string& name) override { return folder_.Remove(name); }
   std::optional<uint64_t> Room() override { return folder_.Room(); }

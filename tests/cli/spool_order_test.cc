@@ -5,7 +5,9 @@
 #include "../host/scratch_folder.h"
 #include "aside/lines.h"
 #include "cli/command.h"
+#include "cli/pair.h"
 #include "cli/spool_filter.h"
+#include "host/daemon/ownership.h"
 #include "host/spool/disk_folder.h"
 #include "spool/file.h"
 
@@ -20,7 +22,7 @@ class SeveralSpools : public testing::Test {
         .id = {--last_id_}, .application = "echo", .lineage = {1, first_epoch}, .epoch = first_epoch, .blocks = 1};
     Bytes file = spool::FramesOf(label, head).front();
     spool::AppendFrame(file, label, {.number = 1, .sends = {{.message = {Payload(AsBytes(text))}}}});
-    ASSERT_FALSE(host::DiskFolder(host::SpoolPath(folder_.path())).Append(spool::FileName(label.id), file));
+    ASSERT_FALSE(host::DiskFolder(host::SpoolPath(folder_.path())).Append(spool::FileName(label.id), 0, file));
   }
 
   absl::Status Export() {
@@ -35,8 +37,9 @@ class SeveralSpools : public testing::Test {
     return text;
   }
 
- private:
   const host::ScratchFolder folder_;
+
+ private:
   const std::filesystem::path file_ = folder_.path() / "export";
   uint64_t last_id_ = 100;
 };
@@ -47,6 +50,25 @@ TEST_F(SeveralSpools, AreExportedOldestFirst) {
   Add({5}, {.index = 2}, "c");
   EXPECT_EQ(Export(), absl::OkStatus());
   EXPECT_EQ(Exported(), "abc");
+}
+
+TEST_F(SeveralSpools, OfAnotherPairAreNotExported) {
+  Add({1}, {.index = 7}, "a");
+  ASSERT_TRUE(host::NoteOwnership(folder_.path(), "another", /*has_heard_mate=*/true).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(Export()));
+}
+
+TEST_F(SeveralSpools, OfTheMachinesOwnPairAreNotTakenForThoseOfAPairThatItNeverServed) {
+  ASSERT_TRUE(host::NoteOwnership(folder_.path(), "own", /*has_heard_mate=*/true).ok());
+  const auto folder_for = [&](const std::string& pair) {
+    host::Config config{.state_dir = folder_.path(), .run_dir = folder_.path()};
+    config.pair = pair;
+    config.machines.resize(2);
+    config.spares.emplace();
+    return AsHeldNow(config).state_dir;
+  };
+  EXPECT_EQ(folder_for("own"), folder_.path());
+  EXPECT_EQ(folder_for("other"), host::SpareFolder(folder_.path()) / "other");
 }
 
 TEST_F(SeveralSpools, OfOneHistoryGiveOnlyWhatTheLatestHas) {

@@ -14,10 +14,12 @@ struct ArchiveFolder : spool::Folder {
     std::ranges::transform(files, std::back_inserter(names), [](const auto& file) { return file.first; });
     return names;
   }
-  std::optional<Bytes> Read(const std::string& name, uint64_t, size_t) override {
-    return files.contains(name) ? std::optional(files.at(name)) : std::nullopt;
+  std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) override {
+    if (!files.contains(name) || (unreadable_byte >= offset && unreadable_byte < offset + size)) return std::nullopt;
+    const ByteView rest = ByteView(files.at(name)).subspan(std::min<size_t>(offset, files.at(name).size()));
+    return Bytes(rest.begin(), rest.begin() + std::min(size, rest.size()));
   }
-  Error Append(const std::string& name, ByteView bytes) override {
+  Error Append(const std::string& name, uint64_t, ByteView bytes) override {
     files[name] = {bytes.begin(), bytes.end()};
     return failure;
   }
@@ -33,6 +35,7 @@ struct ArchiveFolder : spool::Folder {
   std::optional<uint64_t> Room() override { return room; }
 
   std::map<std::string, Bytes> files;
+  std::optional<uint64_t> unreadable_byte;
   Error failure;
   bool is_read_only = false;
   uint64_t room = 0;
@@ -132,9 +135,25 @@ TEST_F(Archiving, DamageCostsItsBlockAndIsNoticed) {
   EXPECT_FALSE(blocks.is_whole);
 }
 
+TEST_F(Archiving, OneBadSectorAnywhereCostsNoRead) {
+  const Bytes large = Archive::Pack(std::vector<Bytes>(20, Bytes(1000, 7)));
+  const Archive::File file{1, {"my-app", 1}, 0, static_cast<uint32_t>(large.size())};
+  ASSERT_TRUE(archive.Add(now, file, large).ok());
+  Bytes& stored = folder.files.begin()->second;
+  for (size_t offset = 0; offset < stored.size(); offset += 512) {
+    folder.unreadable_byte = offset;
+    EXPECT_TRUE(archive.Read(file) == large) << offset;
+    folder.unreadable_byte.reset();
+    stored[offset] ^= 1;
+    EXPECT_TRUE(archive.Read(file) == large) << offset;
+    EXPECT_EQ(archive.HasDamaged(file), offset < large.size());
+    stored[offset] ^= 1;
+  }
+}
+
 TEST_F(Archiving, AFileThatWasFoundIsUncheckedUntilItIsReadAndDamagedUntilItIsReplaced) {
   const Archive::File damaged = Add(1, 0);
-  folder.files.begin()->second.pop_back();
+  folder.files.begin()->second.resize(contents.size() - 1);
   Add(1, 1);
   Archive next(folder);
   next.Open(now);

@@ -19,9 +19,9 @@ class StuckFolder final : public spool::Folder {
   std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) override {
     return disk_.Read(name, offset, size);
   }
-  Error Append(const std::string& name, ByteView bytes) override {
+  Error Append(const std::string& name, uint64_t offset, ByteView bytes) override {
     permits.acquire();
-    return disk_.Append(name, bytes);
+    return disk_.Append(name, offset, bytes);
   }
   Error Rename(const std::string& from, const std::string& to) override { return disk_.Rename(from, to); }
   Error Remove(const std::string& name) override { return disk_.Remove(name); }
@@ -37,7 +37,7 @@ TEST(TimedFolder, FailsEveryCallWhileOneHangsAndWorksAgainOnceThatReturns) {
   const ScratchFolder scratch;
   const auto stuck = std::make_shared<StuckFolder>(scratch.path() / "spool");
   TimedFolder folder(stuck, 50ms);
-  EXPECT_EQ(folder.Append("one", AsBytes(std::string("late"))), "the disk does not answer");
+  EXPECT_EQ(folder.Append("one", 0, AsBytes(std::string("late"))), "the disk does not answer");
   EXPECT_EQ(folder.List(), std::nullopt);
   EXPECT_EQ(folder.Remove("one"), "the disk does not answer");
 

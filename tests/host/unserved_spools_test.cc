@@ -29,7 +29,7 @@ class SpoolsOfASpare : public testing::Test {
     DiskFolder folder(SpoolPath(StateOf(pair)));
     const spool::Label label{.id = kId, .lineage = kLineage, .blocks = 1, .provisional = provisional};
     const Bytes frame = spool::FramesOf(label, {}).front();
-    EXPECT_FALSE(folder.Append(spool::FileName(kId), frame));
+    EXPECT_FALSE(folder.Append(spool::FileName(kId), 0, frame));
     return folder;
   }
 

@@ -14,9 +14,11 @@
 #include <map>
 #include <random>
 
+#include "host/spool/disk_folder.h"
 #include "host/wal/plain_segment.h"
 #include "log/recovery.h"
 #include "loopback_pair.h"
+#include "spool/stripes.h"
 
 // Runs in place of each sync. The sync fails if this returns false.
 static std::atomic<bool (*)(int file)> on_sync = nullptr;
@@ -32,9 +34,14 @@ extern "C" int fdatasync(int file) {
 // Runs before each read. The read fails if this returns false.
 static std::atomic<bool (*)(int file, size_t size)> on_read = nullptr;
 
+// Likewise. It returns how much may be read, and the read fails if that is nothing.
+static std::atomic<size_t (*)(int file, size_t size)> before_read = nullptr;
+
 extern "C" ssize_t ReadOrFail(int file, void* bytes, size_t size) asm("read");
 ssize_t ReadOrFail(int file, void* bytes, size_t size) {
-  if (const auto hook = on_read.load(); hook && !hook(file, size)) {
+  const auto limit = before_read.load();
+  if (limit) size = limit(file, size);
+  if (const auto hook = on_read.load(); (hook && !hook(file, size)) || (limit && size == 0)) {
     errno = EIO;
     return -1;
   }
@@ -366,8 +373,73 @@ TEST_F(WalTest, DamagedSegmentOutlastsItsRemoval) {
 
 TEST_F(WalTest, FileThatCannotTellItsPlaceLeavesTheWalInDoubt) {
   Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  std::filesystem::remove(ManifestPath(folder_.path()));
   std::filesystem::create_directory(NewWalFilePath(folder_.path()));  // which opens, and then fails every read
   EXPECT_EQ(Live(), (Contents{{1, "a"}, {2, "unreadable "}}));
+}
+
+TEST_F(WalTest, UnusedFileWithABadSectorLeavesNoDoubtBesideASoundManifest) {
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  const std::filesystem::path unused = NewWalFilePath(folder_.path());
+  folder_.Write(unused.filename().string(), std::string(WalFile::kSize, 0));
+  static std::filesystem::path bad;
+  bad = unused;
+  on_read = [](int file, size_t) {
+    return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file)) != bad ||
+           lseek(file, 0, SEEK_CUR) >= 4096;
+  };
+  EXPECT_EQ(Live(), (Contents{{1, "a"}}));
+  EXPECT_FALSE(std::filesystem::exists(unused));
+}
+
+// As Linux does it: one bad sector fails all of its folio, unless the read is direct, and a read stops short of that.
+class BadSectorInALargeFolio : public WalTest {
+ protected:
+  static constexpr size_t kFolio = 128 * kKiB, kBad = kFolio + 8 * kKiB;
+
+  static void Spoil() {
+    before_read = [](int file, size_t size) {
+      const bool is_direct = (fcntl(file, F_GETFL) & O_DIRECT) != 0;
+      const size_t at = lseek(file, 0, SEEK_CUR), begin = is_direct ? kBad : kFolio;
+      if (at < begin) return std::min(size, begin - at);
+      return at < begin + (is_direct ? 4 * kKiB : kFolio) ? 0 : size;
+    };
+  }
+  void SetUp() override {
+    if (!FileDescriptor(open((folder_.path() / "trial").c_str(), O_RDWR | O_CREAT | O_DIRECT, 0600)).valid())
+      GTEST_SKIP() << "This file system has no direct reads.";
+  }
+  void TearDown() override { before_read = nullptr; }
+
+  const std::string bytes_ = Noise(3 * kFolio, 1);
+};
+
+TEST_F(BadSectorInALargeFolio, CostsTheWalNothing) {
+  Live([&](Wal& wal) { wal.Append(1, AsAppend(bytes_), 1); });
+  Spoil();
+  EXPECT_TRUE(Live() == (Contents{{1, bytes_}}));
+}
+
+TEST_F(BadSectorInALargeFolio, FailsOnlyItsOwnBlockOfASpoolAndIsNotTakenForTheEnd) {
+  folder_.Write("spool", bytes_);
+  Spoil();
+  DiskFolder folder(folder_.path());
+  EXPECT_EQ(folder.Read("spool", 0, bytes_.size()), std::nullopt);
+  const spool::Legible read = spool::ReadLegible(folder, "spool", 100, bytes_.size());
+  EXPECT_EQ(read.unread_blocks, 1U);
+  EXPECT_TRUE(std::ranges::equal(read.bytes, AsBytes(std::string(bytes_).replace(kBad, 4096, 4096, '\0').substr(100))));
+}
+
+TEST_F(WalTest, FileThatFailsAWriteLeavesNoErrorForTheNextProcess) {
+  WalFile file = *WalFile::Create(folder_.path(), {1, 0});
+  static int syncs;
+  syncs = 0;
+  on_sync = [](int) { return ++syncs == 0; };
+  room_for_stream = 0;
+  const bool has_failed = file.Append(AsBytes("one")).ok() && !file.Sync().ok();
+  room_for_stream = SIZE_MAX;
+  EXPECT_TRUE(has_failed);
+  EXPECT_EQ(syncs, 1) << "only a sync collects the error of the parity's write";
 }
 
 TEST_F(WalTest, TwoWalsInOneFolderAreRefusedAndLeftAlone) {

@@ -67,6 +67,18 @@ TEST_F(BadBlockInASpool, ThatHasHiddenAllOfItIsNotToldIfTheDiskRecoversFirst) {
   EXPECT_TRUE(GivesAll(sound_));
 }
 
+TEST_F(BadBlockInASpool, AmongTheParitiesBetweenTwoStripesCostsNothing) {
+  SpoolMessages(80, 70'000);
+  const Bytes& file = sound_.files.begin()->second;
+  const size_t second = SizeOfFrames(file) / kDiskBlockSize * kDiskBlockSize + 3 * kDiskBlockSize;
+  ASSERT_TRUE(std::equal(&file[0], &file[8], &file[second]));
+  for (size_t offset = second - 3 * kDiskBlockSize; offset <= second; offset += kDiskBlockSize) {
+    sim::SpoolFolder failing = sound_;
+    failing.unreadable_byte = offset + kDiskBlockSize - 1;
+    ASSERT_TRUE(GivesAll(failing)) << offset;
+  }
+}
+
 TEST_F(BadBlockInASpool, InEachStripeCostsNothing) {
   SpoolMessages(80, 70'000);
   EXPECT_TRUE(GivesAll(WithZerosAt({kMiB, 5 * kMiB})));

@@ -8,6 +8,7 @@
 
 #include "host/system/secure_random.h"
 #include "mailbox/retained_reads.h"
+#include "spool/stripes.h"
 
 namespace hitless::host {
 namespace {
@@ -72,7 +73,7 @@ bool Archive::Open(Instant now) {
     const std::optional<File> file = ArchiveFileNamed(is_marker ? name.substr(kArchiveMarker.size()) : name);
     if (file && !file->is_first()) {
       const std::string other = is_marker ? ArchiveNameOf(*file) : MarkerOf(*file);
-      if (!present.contains(other)) folder_.Append(other, {});
+      if (!present.contains(other)) folder_.Append(other, 0, {});
     }
     const std::lock_guard lock(mutex_);
     if (!file || !files_.insert(*file).second) continue;
@@ -101,13 +102,15 @@ bool Archive::IsFilling() {
 
 absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
   const std::string draft = fmt::format("{}{}", kArchiveDraft, RandomNumber());
-  spool::Folder::Error error = folder_.Append(draft, contents);
+  Bytes stripe(contents.begin(), contents.end());
+  if (!file.is_first()) spool::EndStripe(stripe, 0, file.serial);
+  spool::Folder::Error error = folder_.Append(draft, 0, stripe);
   if (!error) error = folder_.Rename(draft, ArchiveNameOf(file));
   if (error) {
     folder_.Remove(draft);
     return absl::UnavailableError(*error);
   }
-  if (!file.is_first()) folder_.Append(MarkerOf(file), {});  // If that fails, the next start makes it.
+  if (!file.is_first()) folder_.Append(MarkerOf(file), 0, {});  // If that fails, the next start makes it.
   const Blocks blocks = Unpack(file, contents);
   NoteRing(file, blocks);
   const std::lock_guard lock(mutex_);
@@ -118,13 +121,21 @@ absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
   return absl::OkStatus();
 }
 
+// A file that needs its parity counts as damaged, so that the mate's copy replaces it.
 std::optional<Bytes> Archive::Read(const File& file) {
-  std::optional<Bytes> contents = Has(file) ? folder_.Read(ArchiveNameOf(file), 0, file.size) : std::nullopt;
-  const Blocks blocks = contents ? Unpack(file, *contents) : Blocks{};
-  NoteRing(file, blocks);
+  if (!Has(file)) {
+    const std::lock_guard lock(mutex_);
+    NoteChecked(file, /*is_damaged=*/false);
+    return std::nullopt;
+  }
+  auto [contents, unread_blocks] = spool::ReadLegible(folder_, ArchiveNameOf(file), 0, file.size);
+  const bool is_sound = Unpack(file, contents).is_whole;
+  const bool is_whole = is_sound || spool::MendOnlyStripe(folder_, ArchiveNameOf(file), file.serial, contents);
+  NoteRing(file, Unpack(file, contents));
   const std::lock_guard lock(mutex_);
-  NoteChecked(file, /*is_damaged=*/!blocks.is_whole && files_.contains(file) && !IsReleased(file));
-  return contents;
+  NoteChecked(file, /*is_damaged=*/!is_sound && files_.contains(file) && !IsReleased(file));
+  const bool is_readable = is_whole || unread_blocks * kDiskBlockSize < file.size;
+  return is_readable ? std::optional(std::move(contents)) : std::nullopt;
 }
 
 bool Archive::CheckNext() {

@@ -65,7 +65,7 @@ class Archive {
     bool is_whole = false;
   };
 
-  // A file is its blocks, each behind its CRC and its length.
+  // A file is its blocks, each behind its CRC and its length. On the disk their parity follows, as in a spool.
   static Bytes Pack(std::span<const Bytes> blocks);
   static Blocks Unpack(const File& file, ByteView contents);
   static std::vector<File> DecodeFiles(ByteView encoded);  // that were encoded one after the other

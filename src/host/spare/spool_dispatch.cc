@@ -1,6 +1,7 @@
 #include "host/spare/spool_dispatch.h"
 
 #include "host/spool/disk_folder.h"
+#include "host/wal/wal_folder.h"
 
 namespace hitless::host {
 namespace {
@@ -13,46 +14,61 @@ bool HasSpools(const std::filesystem::path& path) {
                              [](const std::string& name) { return spool::IdOfFile(name).has_value(); });
 }
 
+// Only a gateway can spool it. One that cannot be surveyed may be anything.
+bool MayHaveWal(const std::filesystem::path& folder) {
+  if (std::error_code error; !std::filesystem::exists(folder, error) && !error) return false;
+  const absl::StatusOr<WalFolder> found = WalFolder::Survey(folder);
+  return !found.ok() || !found->segments.empty();
+}
+
 }  // namespace
 
 void SpoolDispatch::SetServed(std::optional<size_t> pair) {
   const std::lock_guard lock(mutex_);
-  served_ = pair;
+  served_ = pair ? std::optional(repertoire_.StateDirOf(*pair)) : std::nullopt;
   awaited_by_.clear();  // A machine that serves reads no other pair's record.
-  if (pair) shelves_.erase(*pair);
+  if (served_) {
+    shelves_.erase(*served_);
+    spooled_.insert(*served_);
+  }
   if (!poller_) poller_.emplace("spool-dispatch", std::vector<int>(), std::bind_front(&SpoolDispatch::Step, this));
   poller_->Wake();
 }
 
 void SpoolDispatch::OnReading(size_t pair, const pair::Reading& reading) {
   const std::lock_guard lock(mutex_);
-  awaited_by_.erase(pair);
-  if (reading.MayAwait(repertoire_.NamesIn(pair))) awaited_by_.insert(pair);
+  awaited_by_.erase(repertoire_.StateDirOf(pair));
+  if (reading.MayAwait(repertoire_.NamesIn(pair))) awaited_by_.insert(repertoire_.StateDirOf(pair));
+}
+
+Instant SpoolDispatch::Step(Instant now) {
+  std::set<Folder> tended;
+  for (size_t pair = 0; pair < repertoire_.pairs().size(); ++pair) {
+    if (const Folder folder = repertoire_.StateDirOf(pair); tended.insert(folder).second) Tend(pair, folder);
+  }
+  return now + kBetweenLooks;
 }
 
 // The disk may hang, so it is read without the lock.
-Instant SpoolDispatch::Step(Instant now) {
-  for (size_t pair = 0; pair < repertoire_.pairs().size(); ++pair) {
-    const std::filesystem::path folder = SpoolPath(repertoire_.StateDirOf(pair));
-    std::unique_lock lock(mutex_);
-    const bool is_awaited = awaited_by_.contains(pair);
-    lock.unlock();
-    const std::optional<Config> config =
-        is_awaited || HasSpools(folder) ? std::optional(repertoire_.PairAsItIs(pair)) : std::nullopt;
-    lock.lock();
-    if (!config || pair == served_) {
-      shelves_.erase(pair);
-      continue;
-    }
-    SpoolThread& shelf = shelves_.try_emplace(pair, folder, log_, [](const spool::Report&) {}).first->second;
-    shelf.SetPair(*config, /*is_spare=*/true);
-    spool::View view;
-    view.calls = true;
-    view.hands_in_as = repertoire_.NamesIn(pair);
-    shelf.Push(std::move(view));
-    shelf.Push(spool::Inspect{});
+void SpoolDispatch::Tend(size_t pair, const Folder& folder) {
+  std::unique_lock lock(mutex_);
+  if (folder == served_) return;
+  const bool is_awaited = awaited_by_.contains(folder);
+  const bool is_spooled = spooled_.contains(folder);
+  lock.unlock();
+  const bool has_business = is_awaited || HasSpools(SpoolPath(folder));
+  const std::optional<Config> config = has_business ? std::optional(repertoire_.PairAsItIs(pair)) : std::nullopt;
+  spool::View view{.calls = true};
+  if (config && (is_spooled || !MayHaveWal(folder))) view.hands_in_as = repertoire_.NamesIn(pair);
+  lock.lock();
+  if (!config || folder == served_) {
+    shelves_.erase(folder);
+    return;
   }
-  return now + kBetweenLooks;
+  SpoolThread& shelf = shelves_.try_emplace(folder, SpoolPath(folder), log_, [](const spool::Report&) {}).first->second;
+  shelf.SetPair(*config, /*is_spare=*/true);
+  shelf.Push(std::move(view));
+  shelf.Push(spool::Inspect{});
 }
 
 }  // namespace hitless::host

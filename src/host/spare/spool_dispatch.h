@@ -18,14 +18,19 @@ class SpoolDispatch {
   void OnReading(size_t pair, const pair::Reading& reading);
 
  private:
+  // A pair's state_dir. The machine may have a file for each of its sides, but a folder has one shelf.
+  using Folder = std::filesystem::path;
+
   Instant Step(Instant now);
+  void Tend(size_t pair, const Folder& folder);
 
   const Repertoire& repertoire_;
   EventLog& log_;
-  std::mutex mutex_;  // for the next three
-  std::optional<size_t> served_;
-  std::set<size_t> awaited_by_;
-  std::map<size_t, SpoolThread> shelves_;  // by pair, while it has spools
+  std::mutex mutex_;  // for the next four
+  std::optional<Folder> served_;
+  std::set<Folder> spooled_;  // A gateway has run there, and does not end before its copies are safe.
+  std::set<Folder> awaited_by_;
+  std::map<Folder, SpoolThread> shelves_;  // while there are spools
   std::optional<Poller> poller_;
 };
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "host/system/disk_read.h"
 #include "host/system/durable_file.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
@@ -36,21 +37,23 @@ std::optional<std::vector<std::string>> DiskFolder::List() {
 }
 
 std::optional<Bytes> DiskFolder::Read(const std::string& name, uint64_t offset, size_t size) {
-  const FileDescriptor file(open((path_ / name).c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file = OpenStoredFile(path_ / name);
   if (!file.valid()) return errno == ENOENT ? std::optional(Bytes()) : std::nullopt;
   Bytes bytes(size);
-  const ssize_t count = pread(file.get(), bytes.data(), size, static_cast<off_t>(offset));
-  if (count < 0) return std::nullopt;
-  bytes.resize(static_cast<size_t>(count));
+  const std::optional<size_t> count = ReadStored(file.get(), offset, bytes);
+  if (!count) return std::nullopt;
+  bytes.resize(*count);
   return bytes;
 }
 
 // A file's name counts only once it has been renamed, which makes the name durable.
-Error DiskFolder::Append(const std::string& name, ByteView bytes) {
+Error DiskFolder::Append(const std::string& name, uint64_t offset, ByteView bytes) {
   if (mkdir(path_.c_str(), 0700) != 0 && errno != EEXIST) return Failure("make", path_);
   const std::filesystem::path path = path_ / name;
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!file.valid()) return Failure("create", path);
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC | (offset == 0 ? O_CREAT : 0), 0600));
+  if (!file.valid()) return Failure("open", path);
+  if (lseek(file.get(), 0, SEEK_END) != static_cast<off_t>(offset))
+    return "something else has changed " + path.string();
   while (!bytes.empty()) {
     const ssize_t written = write(file.get(), bytes.data(), bytes.size());
     if (written < 0) return Failure("write", path);

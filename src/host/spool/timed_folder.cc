@@ -42,9 +42,9 @@ std::optional<Bytes> TimedFolder::Read(const std::string& name, uint64_t offset,
   return Run<std::optional<Bytes>>({}, [=](spool::Folder& folder) { return folder.Read(name, offset, size); });
 }
 
-spool::Folder::Error TimedFolder::Append(const std::string& name, ByteView bytes) {
-  return Run<Error>(kHangs, [name, copy = Bytes(bytes.begin(), bytes.end())](spool::Folder& folder) {
-    return folder.Append(name, copy);
+spool::Folder::Error TimedFolder::Append(const std::string& name, uint64_t offset, ByteView bytes) {
+  return Run<Error>(kHangs, [name, offset, copy = Bytes(bytes.begin(), bytes.end())](spool::Folder& folder) {
+    return folder.Append(name, offset, copy);
   });
 }
 

@@ -21,7 +21,7 @@ class TimedFolder final : public spool::Folder {
 
   std::optional<std::vector<std::string>> List() override;
   std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) override;
-  Error Append(const std::string& name, ByteView bytes) override;
+  Error Append(const std::string& name, uint64_t offset, ByteView bytes) override;
   Error Rename(const std::string& from, const std::string& to) override;
   Error Remove(const std::string& name) override;
   std::optional<uint64_t> Room() override;

@@ -32,22 +32,25 @@ void AppendManifestEntry(Bytes& out, const ManifestEntry& entry) {
 
 std::filesystem::path ManifestPath(const std::filesystem::path& folder) { return folder / "00000000.synced"; }
 
-std::vector<ManifestEntry> ReadManifest(const std::filesystem::path& folder) {
+Manifest ReadManifest(const std::filesystem::path& folder) {
   Bytes bytes;
-  if (access(ManifestPath(folder).c_str(), F_OK) == 0)
-    ReadFromDisk(ManifestPath(folder), [&](ByteView piece) { Append(bytes, piece); }).IgnoreError();
-  std::vector<ManifestEntry> entries;
+  Manifest manifest;
+  manifest.is_sound = access(ManifestPath(folder).c_str(), F_OK) == 0 &&
+                      ReadFromDisk(ManifestPath(folder), [&](ByteView piece) { Append(bytes, piece); }).ok();
   for (ByteView rest = bytes; rest.size() >= kManifestEntrySize; rest = rest.subspan(kManifestEntrySize)) {
     uint32_t checksum = 0;
     Decoder{rest.subspan(kCheckedOfEntry)}(checksum);
-    if (checksum != Crc32c(rest.first(kCheckedOfEntry))) continue;
+    if (checksum != Crc32c(rest.first(kCheckedOfEntry))) {
+      manifest.is_sound &= std::ranges::count(rest.first(kManifestEntrySize), 0) == kManifestEntrySize;
+      continue;
+    }
     ManifestEntry entry;
     std::string file_name;
     VisitManifestEntry(entry, file_name, Decoder{rest});
     entry.file = folder / file_name;
-    if (IsWalFile(entry.file)) entries.push_back(std::move(entry));
+    if (IsWalFile(entry.file)) manifest.entries.push_back(std::move(entry));
   }
-  return entries;
+  return manifest;
 }
 
 absl::Status WriteManifest(const std::filesystem::path& folder, const std::vector<ManifestEntry>& entries) {

@@ -25,8 +25,11 @@ struct ManifestEntry {
 // Version 2.0.1 takes this name for a leftover, and removes it. So a rollback leaves no manifest that is out of date.
 std::filesystem::path ManifestPath(const std::filesystem::path& folder);
 
-// The entries that can be read.
-std::vector<ManifestEntry> ReadManifest(const std::filesystem::path& folder);
+struct Manifest {
+  std::vector<ManifestEntry> entries;  // that can be read
+  bool is_sound = false;               // It is there, and shows no damage.
+};
+Manifest ReadManifest(const std::filesystem::path& folder);
 // Overwrites it in place, which takes no room and does not wait for the file system's own log.
 absl::Status WriteManifest(const std::filesystem::path& folder, const std::vector<ManifestEntry>& entries);
 

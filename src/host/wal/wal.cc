@@ -58,8 +58,17 @@ absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& t
     if (has_end) files.listed = {{segment, files.chain.rbegin()->first}, files.chain.rbegin()->second, name};
     if (files.IsRevoked()) on_revoked();
   }
-  // A file that cannot tell its place may be the WAL's last. It counts as one more segment, and goes as they do.
+  // A file that cannot tell its place may be the WAL's last. It then counts as one more segment, and goes as they do.
+  const bool is_complete =
+      found->is_all_listed && std::ranges::none_of(segments_, [](const auto& entry) { return entry.second.suspect; });
   for (const auto& [path, failure] : found->unreadable) {
+    if (is_complete) {
+      log_.Write(
+          Severity::kWarning, "wal_mended",
+          std::string(failure.message()) + ". That file is no part of the WAL, and is replaced. Check the disk.");
+      keeper_.Push(Removal{{.chain = {{0, path}}, .suspect = true}});
+      continue;
+    }
     const uint64_t segment = segments_.empty() ? 1 : segments_.rbegin()->first + 1;
     segments_[segment] = {.chain = {{0, path}}, .suspect = true};
     take({segment, segment}, {});

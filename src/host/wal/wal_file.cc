@@ -10,6 +10,8 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/read_around.h"
+#include "host/system/disk_read.h"
 #include "host/system/durable_file.h"
 #include "host/system/errors.h"
 #include "host/system/secure_random.h"
@@ -72,12 +74,19 @@ absl::Status Lost(const std::string& doing) { return absl::DataLossError(SystemE
 // only if it has many files.
 class Retries {
  public:
-  auto Of(auto&& call) {
-    auto result = call();
-    if (result < 0) result = call();
-    for (; result < 0 && errno != ENOENT && errno != EACCES && pause_ < 1s; result = call())
+  bool Until(auto&& succeeds) {
+    if (succeeds()) return true;
+    bool has_succeeded = succeeds();
+    for (; !has_succeeded && errno != ENOENT && errno != EACCES && pause_ < 1s; has_succeeded = succeeds())
       std::this_thread::sleep_for(std::exchange(pause_, 2 * pause_));
-    return result;
+    return has_succeeded;
+  }
+
+  // As ReadStored. Only a single block is worth waiting for, since ReadAround divides a larger read that fails.
+  std::optional<size_t> Read(int file, uint64_t offset, std::span<uint8_t> bytes) {
+    std::optional<size_t> size;
+    Until([&] { return (size = ReadStored(file, offset, bytes)) || bytes.size() > kBlockSize; });
+    return size;
   }
 
  private:
@@ -86,8 +95,8 @@ class Retries {
 
 // An error that is not the disk's says nothing of the file, so no recovery may go on without it.
 absl::StatusOr<FileDescriptor> OpenToRead(const std::filesystem::path& path) {
-  FileDescriptor file(Retries().Of([&] { return open(path.c_str(), O_RDONLY | O_CLOEXEC); }));
-  if (file.valid()) return file;
+  FileDescriptor file;
+  if (Retries().Until([&] { return (file = OpenStoredFile(path)).valid(); })) return file;
   const int error = errno;
   const absl::Status lost = Lost("read " + path.string());
   if (error == EIO || error == EUCLEAN || error == EBADMSG || error == ENOENT) return lost;
@@ -95,30 +104,6 @@ absl::StatusOr<FileDescriptor> OpenToRead(const std::filesystem::path& path) {
       error == EACCES || error == EPERM ? "give it to the gateway's user" : "it is not passed over";
   return absl::FailedPreconditionError(
       fmt::format("{}. It may hold messages, so {}", std::string(lost.message()), advice));
-}
-
-// Fills `bytes` from that offset on, with zeros for each block that the disk will not give up, which it counts.
-// Returns the last error.
-int ReadAround(int file, size_t offset, std::span<uint8_t> bytes, Retries& retries, size_t& unread_blocks) {
-  int error = 0;
-  for (size_t done = 0; done < bytes.size();) {
-    const size_t wanted = std::min(bytes.size() - done, error != 0 ? kBlockSize - done % kBlockSize : SIZE_MAX);
-    size_t size = std::min(wanted, kBlockSize - done % kBlockSize);
-    const auto read_some = [&](size_t count) {
-      return lseek(file, static_cast<off_t>(offset + done), SEEK_SET) < 0 ? -1 : read(file, &bytes[done], count);
-    };
-    ssize_t result = read_some(wanted);
-    if (result < 0) result = retries.Of([&] { return read_some(size); });
-    if (result > 0) {
-      size = static_cast<size_t>(result);
-    } else {
-      error = result < 0 ? errno : ENODATA;
-      ++unread_blocks;
-      std::ranges::fill(bytes.subspan(done, size), 0);
-    }
-    done += size;
-  }
-  return error;
 }
 
 // A process that crashed may have left its last appends in memory only, and we are about to build on them. Linux
@@ -134,12 +119,15 @@ absl::Status ReadSynced(const std::filesystem::path& path, const TakePiece& take
   if (is_synced) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
   Retries retries;
   struct stat facts {};
-  if (retries.Of([&] { return fstat(file->get(), &facts); }) < 0) return Lost("read " + path.string());
+  if (!retries.Until([&] { return fstat(file->get(), &facts) == 0; })) return Lost("read " + path.string());
   Bytes piece;
   for (size_t offset = 0, size = static_cast<size_t>(facts.st_size); offset < size; offset += piece.size()) {
     piece.resize(std::min(kMiB, size - offset));
-    errno = ReadAround(file->get(), offset, piece, retries, unread_blocks);
-    if (errno != 0) status.Update(Lost("read " + path.string()));
+    const PartialRead read = ReadAround(offset, piece, std::bind_front(&Retries::Read, &retries, file->get()));
+    if (read.unread_blocks > 0) status.Update(Lost("read " + path.string()));
+    unread_blocks += read.unread_blocks;
+    piece.resize(read.size);
+    if (piece.empty()) break;
     take(piece);
   }
   if (!is_synced) unread_blocks = 0;
@@ -153,8 +141,7 @@ absl::Status JudgeLackOfParity(const std::filesystem::path& path, bool was_synce
 
 std::optional<ParityBlocks::Label> ReadLabel(const std::filesystem::path& path, int file, Retries& retries) {
   Bytes last(ParityBlocks::kSize);
-  for (size_t at = 0; at < last.size(); at += kBlockSize)
-    retries.Of([&] { return pread(file, &last[at], kBlockSize, static_cast<off_t>(kParityOffset + at)); });
+  ReadAround(kParityOffset, last, std::bind_front(&Retries::Read, &retries, file));
   return ParityBlocks(SaltOf(path), last).label();
 }
 
@@ -250,8 +237,7 @@ absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem:
   Retries retries;
   for (size_t at = 0; at < WalFile::kSize; at = std::max(2 * at, kSectorSize)) {
     Bytes found(kStampSize);
-    if (retries.Of([&] { return pread(file->get(), found.data(), kStampSize, static_cast<off_t>(at)); }) < 0)
-      unread = Lost("read " + path.string());
+    if (!retries.Read(file->get(), at, found)) unread = Lost("read " + path.string());
     PlaceInWal place;
     Decoder{found}(place.segment, place.offset);
     if (found == Stamp(SaltOf(path), place)) return place;
@@ -411,9 +397,11 @@ absl::Status WalFile::VouchForSync() {
 absl::Status WalFile::Sync(Copy copy) {
   if (syncs_ > 0 && lseek(file_.get(), 0, SEEK_END) != kSize)
     return absl::NotFoundError(path_.string() + " has been cut short");
-  if (absl::Status begun = BeginToWriteParity(); !begun.ok()) return begun;
-  if (absl::Status written = WriteBlocks(); !written.ok()) return written;
-  if (fdatasync(file_.get()) != 0) return SystemError("sync " + path_.string());
+  absl::Status written = BeginToWriteParity();
+  if (written.ok()) written = WriteBlocks();
+  // Even after a failure: Linux keeps the error of a cached write for the next sync, which would be a recovery's.
+  if (fdatasync(file_.get()) != 0) written.Update(SystemError("sync " + path_.string()));
+  if (!written.ok()) return written;
   const bool could_pass_for_torn = copy == Copy::kOnly && ground_ != Ground::kPrimed;
   if (absl::Status vouched = could_pass_for_torn ? VouchForSync() : absl::OkStatus(); !vouched.ok()) return vouched;
   // To ask for the file's times would have each later write log finer ones.

@@ -88,7 +88,8 @@ absl::StatusOr<WalFolder> WalFolder::Survey(const std::filesystem::path& folder)
     if (absl::Status added = AddFile(found, entry->path()); !added.ok()) return added;
   }
   if (error) return absl::UnavailableError(fmt::format("cannot list {}: {}", folder.string(), error.message()));
-  for (const ManifestEntry& entry : ReadManifest(folder)) AddListedFile(found, entry);
+  const Manifest manifest = ReadManifest(folder);
+  for (const ManifestEntry& entry : manifest.entries) AddListedFile(found, entry);
   for (auto& [segment, files] : found.segments)
     files.is_being_removed = marks.erase(RemovalMarkPath(folder, segment)) > 0;
   found.unused.insert(found.unused.end(), marks.begin(), marks.end());
@@ -97,6 +98,8 @@ absl::StatusOr<WalFolder> WalFolder::Survey(const std::filesystem::path& folder)
     found.segments[segment] = {.chain = {{0, PlainSegmentPath(folder, number)}}, .plain = number};
     found.unadopted.push_back({segment, number});
   }
+  const auto is_listed = [](const auto& entry) { return entry.second.listed.has_value(); };
+  found.is_all_listed = manifest.is_sound && !found.segments.empty() && std::ranges::all_of(found.segments, is_listed);
   return found;
 }
 

@@ -39,6 +39,7 @@ struct WalFolder {
   std::deque<SegmentNumbers> unadopted;       // the last of them
   std::vector<std::filesystem::path> unused;
   std::map<std::filesystem::path, absl::Status> unreadable;  // so that not even their segment is known
+  bool is_all_listed = false;  // A sound manifest names the last file of each segment, so no other can be missing.
 };
 
 size_t RoomTakenBy(const std::filesystem::path& file);

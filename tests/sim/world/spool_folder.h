@@ -24,7 +24,8 @@ class SpoolFolder final : public spool::Folder {
     const ByteView rest = ByteView(found->second).subspan(std::min<size_t>(offset, found->second.size()));
     return Bytes(rest.begin(), rest.begin() + std::min(size, rest.size()));
   }
-  Error Append(const std::string& name, ByteView bytes) override {
+  Error Append(const std::string& name, uint64_t offset, ByteView bytes) override {
+    if ((files.contains(name) ? files.at(name).size() : 0) != offset) return "something else has changed " + name;
     hitless::Append(files[name], full ? bytes.first(bytes.size() / 2) : bytes);
     return full ? Error("No space left on device") : Error();
   }

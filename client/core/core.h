@@ -46,7 +46,8 @@ class Core {
   void SetReserve(bool open);
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
-  Status Inspect(Association association, Figures& figures);  // kTimedOut until the primary has answered
+  Status Inspect(Association association, Figures& figures);          // kTimedOut until the primary has answered
+  Status Inspect(Association association, frame::Inspected& answer);  // the same, as the gateway has put it
   void Hurry() { std::ranges::for_each(links_, &Link::Hurry); }
   uint64_t SetAside(ByteView change) { return aside_.Add(change, links_); }
   Status SetAsideOutcome(uint64_t number) const { return aside_.StatusOf(number); }

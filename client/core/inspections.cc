@@ -2,21 +2,25 @@
 
 namespace hitless::client {
 
-Status Inspections::Ask(AssociationId id, Figures& figures) {
-  const auto [question, is_new] = questions_.try_emplace(id);
-  if (is_new) unwritten_.push_back(id);
-  const std::optional<frame::Inspected> answer = std::move(question->second);
-  if (!answer) return Status::kTimedOut;
-  questions_.erase(question);
-  figures = {answer->peer_window, answer->unacknowledged_chunks, answer->queued_bytes, answer->unread_bytes,
-             answer->fragment_size};
-  for (const frame::Inspected::Path& path : answer->paths) {
+Figures FiguresIn(const frame::Inspected& answer) {
+  Figures figures{answer.peer_window, answer.unacknowledged_chunks, answer.queued_bytes, answer.unread_bytes,
+                  answer.fragment_size};
+  for (const frame::Inspected::Path& path : answer.paths) {
     using std::chrono::ceil, std::chrono::microseconds;
     figures.paths.push_back({path.address.ToString(), path.primary, path.confirmed, path.up,
                              ceil<microseconds>(path.round_trip), ceil<microseconds>(path.rto), path.congestion_window,
                              path.mtu});
   }
-  return figures.paths.empty() ? Status::kNoAssociation : Status::kOk;
+  return figures;
+}
+
+Status Inspections::Ask(AssociationId id, frame::Inspected& answer) {
+  const auto [question, is_new] = questions_.try_emplace(id);
+  if (is_new) unwritten_.push_back(id);
+  if (!question->second) return Status::kTimedOut;
+  answer = *std::move(question->second);
+  questions_.erase(question);
+  return answer.paths.empty() ? Status::kNoAssociation : Status::kOk;
 }
 
 void Inspections::OnAnswer(const frame::Inspected& answer) {

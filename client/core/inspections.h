@@ -6,11 +6,13 @@
 
 namespace hitless::client {
 
+Figures FiguresIn(const frame::Inspected& answer);
+
 // The application's open questions about its associations, at most one for each. An answer is given out once.
 class Inspections {
  public:
   // kTimedOut until the answer has come.
-  Status Ask(AssociationId id, Figures& figures);
+  Status Ask(AssociationId id, frame::Inspected& answer);
   void OnAnswer(const frame::Inspected& answer);
   void Forget(AssociationId id) { questions_.erase(id); }
 

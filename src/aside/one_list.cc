@@ -30,12 +30,17 @@ void OneList::AddBlock(ByteView encoded, uint32_t run_at_work) {
   if (!block.messages.empty()) oldest_copy_ = std::min(oldest_copy_, block.time);
   Run* const run = Count(block);
   const bool has_ended = block.notes && block.notes->run != run_at_work;
-  if (block.notes) lost_readers_.insert(block.notes->lost_readers.begin(), block.notes->lost_readers.end());
+  if (block.notes) {
+    lost_readers_.insert(block.notes->lost_readers.begin(), block.notes->lost_readers.end());
+    for (const auto& [reader, tsn] : block.notes->never_sent) never_sent_.emplace(reader, tsn);
+    has_spared_ |= block.notes->is_spared;
+  }
   for (size_t index = 0; index < block.messages.size(); ++index) {
     if (block.notes && index < block.notes->readers.size()) {
-      // A backend's death ends the run, so no copy of the run at work is in doubt.
-      if (has_ended || choice_.all_copies || !choice_.names.empty())
-        AddProxiedCopy(block.ItemAt(index), block.notes->readers[index]);
+      // Whether a proxy's copy is in doubt shows only in later blocks.
+      const Item item = block.ItemAt(index);
+      if (IsChosen(item) && !set_aside_names_.contains(item.name))
+        Keep(item, {block.notes->readers[index], block.messages[index].tsn, block.notes->is_spared});
     } else if (choice_.all_copies || !choice_.names.empty() || (block.notes && block.notes->LacksReceipt(index)))
       AddCopy(block.ItemAt(index), run, has_ended);
   }
@@ -67,18 +72,13 @@ void OneList::AddCopy(Item item, Run* run, bool has_ended) {
   const bool takes_any = choice_.all_copies || !choice_.names.empty();
   if (!has_ended) item.reason = Item::Reason::kRetained;
   if (takes_any ? is_new : is_in_doubt) {
-    Keep(item);
+    Keep(item, {});
   } else if (is_in_doubt) {
     doubted_later_.insert(item.name);
   }
 }
 
-// Whether it is in doubt shows only in later blocks.
-void OneList::AddProxiedCopy(const Item& item, uint64_t reader) {
-  if (IsChosen(item) && !set_aside_names_.contains(item.name)) Keep(item, reader);
-}
-
-void OneList::Keep(const Item& item, std::optional<uint64_t> reader) {
+void OneList::Keep(const Item& item, Origin origin) {
   if (!choice_.names.empty()) found_.insert(item.name);
   if (!status_.ok()) return;
   if (!kept_) {
@@ -86,26 +86,34 @@ void OneList::Keep(const Item& item, std::optional<uint64_t> reader) {
     if (file >= 0) kept_.reset(fdopen(file, "w+"));
   }
   Bytes record;
-  Encoder{record}(static_cast<uint32_t>(EncodedSize(reader, item)), reader, item);
+  Encoder{record}(static_cast<uint32_t>(EncodedSize(origin, item)), origin, item);
   if (!kept_ || std::fwrite(record.data(), record.size(), 1, kept_.get()) != 1) status_ = CannotKeepCopies();
   ++kept_count_;
 }
 
+// The spared copies are the older, and each peer's messages are to come in their order.
 absl::Status OneList::EachKept(const std::function<void(const Item&)>& take) {
-  if (status_.ok() && kept_ && std::fseek(kept_.get(), 0, SEEK_SET) != 0) status_ = CannotKeepCopies();
-  if (!status_.ok()) return status_;
   names_.clear();
   earlier_names_.clear();
+  const absl::Status status = has_spared_ ? EachKept(/*that_is_spared=*/true, take) : absl::OkStatus();
+  return status.ok() ? EachKept(/*that_is_spared=*/false, take) : status;
+}
+
+absl::Status OneList::EachKept(bool that_is_spared, const std::function<void(const Item&)>& take) {
+  if (status_.ok() && kept_ && std::fseek(kept_.get(), 0, SEEK_SET) != 0) status_ = CannotKeepCopies();
+  if (!status_.ok()) return status_;
   Bytes record;
   for (uint64_t left = kept_count_; left > 0; --left) {
     uint32_t size = 0;
     if (std::fread(&size, sizeof size, 1, kept_.get()) != 1) return CannotKeepCopies();
     record.resize(size);
     if (std::fread(record.data(), size, 1, kept_.get()) != 1) return CannotKeepCopies();
-    std::optional<uint64_t> reader;
+    Origin origin;
     Item item;
-    Decoder{record}(reader, item);
-    const bool is_lost = reader && lost_readers_.contains(*reader);
+    Decoder{record}(origin, item);
+    if (origin.is_spared != that_is_spared) continue;
+    const std::optional<uint64_t> reader = origin.reader;
+    const bool is_lost = reader && lost_readers_.contains(*reader) && !never_sent_.contains({*reader, origin.tsn});
     if (is_lost || doubted_later_.contains(item.name)) item.reason = Item::Reason::kNoReceipt;
     const bool is_wanted = is_lost || choice_.all_copies || !choice_.names.empty();
     if (!reader || (is_wanted && Remember(item.name).second)) take(item);

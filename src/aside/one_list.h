@@ -46,13 +46,21 @@ class OneList {
     int64_t whole_since = 0;  // zero if none of its copies has left
   };
 
+  struct Origin {
+    std::optional<uint64_t> reader;  // of a proxy's copy
+    uint64_t tsn = 0;
+    bool is_spared = false;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.reader, self.tsn, self.is_spared); }
+  };
+
   bool IsChosen(const Item& item) const { return choice_.names.empty() || choice_.names.contains(item.name); }
   Run* Count(const mailbox::RetainedBlock& block);
   std::pair<Names::iterator, bool> Remember(const std::string& name);  // and says whether it is new
   void AddCopy(Item item, Run* run, bool has_ended);
-  void AddProxiedCopy(const Item& item, uint64_t reader);
-  void Keep(const Item& item, std::optional<uint64_t> reader = std::nullopt);
+  void Keep(const Item& item, Origin origin);
   absl::Status EachKept(const std::function<void(const Item&)>& take);
+  absl::Status EachKept(bool that_is_spared, const std::function<void(const Item&)>& take);
   std::string FirstLine(int64_t now, bool is_whole, uint64_t messages) const;
 
   std::string application_;
@@ -64,8 +72,10 @@ class OneList {
   // Whether a copy without a receipt was among those of each name. Repeats are never far apart.
   Names names_;
   Names earlier_names_;
-  absl::flat_hash_set<std::string> doubted_later_;  // than its copy was kept
-  absl::flat_hash_set<uint64_t> lost_readers_;      // of a proxy
+  absl::flat_hash_set<std::string> doubted_later_;                 // than its copy was kept
+  absl::flat_hash_set<uint64_t> lost_readers_;                     // of a proxy
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> never_sent_;  // by reader and TSN
+  bool has_spared_ = false;
   std::unique_ptr<FILE, int (*)(FILE*)> kept_{nullptr, std::fclose};
   uint64_t kept_count_ = 0;
   absl::flat_hash_set<std::string> found_;  // of the chosen names

@@ -53,16 +53,31 @@ struct AsideItem {
   }
 };
 
+// A proxy's copies that must outlast their ring: those of one reader, from those seconds. See BlockNotes::readers.
+struct Hold {
+  uint64_t reader = 0;
+  uint32_t from_second = 0;
+  uint32_t through_second = UINT32_MAX;
+  bool is_lost = false;  // The export lists its copies. Those of any other may yet come to that.
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.reader, self.from_second, self.through_second, self.is_lost);
+  }
+};
+
 // A change to the RetainedReads. If it is carried out twice, its block is there twice.
 struct Retention {
   uint32_t run = 0;              // names the blocks that the sidecar may still release; zero if there is no change
   uint32_t second = 0;           // of the block, by the sidecar's clock
   uint32_t released_before = 0;  // The run's blocks of earlier seconds are no longer needed.
   Bytes block;                   // see retained_block.h
-  uint32_t ring_seconds = UINT32_MAX;  // as in its blocks' RingSize
+  uint32_t ring_seconds = UINT32_MAX;      // as in its blocks' RingSize
+  std::optional<std::vector<Hold>> holds;  // in place of the last
+  Bytes lasting_block;                     // It is no part of the ring, and says what has become of some readers.
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.run, self.second, self.released_before, self.block, Appended(self.ring_seconds));
+    visit(self.run, self.second, self.released_before, self.block, Appended(self.ring_seconds), Appended(self.holds),
+          Appended(self.lasting_block));
   }
 };
 

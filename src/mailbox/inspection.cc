@@ -14,7 +14,8 @@ frame::Inspected Inspect(const Service& service, std::string_view application, c
                           .unacknowledged_chunks = static_cast<uint32_t>(status.outstanding_chunks),
                           .queued_bytes = status.queued_bytes,
                           .unread_bytes = status.unread_bytes,
-                          .fragment_size = static_cast<uint32_t>(tcb->max_fragment_size())};
+                          .fragment_size = static_cast<uint32_t>(tcb->max_fragment_size()),
+                          .opening_window = tcb->peer_window};
   for (const sctp::PeerAddress& address : tcb->addresses.list) {
     // Several of our addresses may lead there.
     const auto rank = [&](const sctp::PathStatus& path) {

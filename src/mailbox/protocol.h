@@ -609,10 +609,11 @@ struct Inspected {
   uint64_t queued_bytes = 0;
   uint64_t unread_bytes = 0;
   uint32_t fragment_size = 0;
-  std::vector<Path> paths;  // one for each of the peer's addresses; none if the application has no such association
+  std::vector<Path> paths;      // one for each of the peer's addresses; none if the application has no such association
+  uint32_t opening_window = 0;  // that the peer offered in its handshake
   static void Fields(auto& self, auto&& visit) {
     visit(self.association, self.peer_window, self.unacknowledged_chunks, self.queued_bytes, self.unread_bytes,
-          self.fragment_size, self.paths);
+          self.fragment_size, self.paths, Appended(self.opening_window));
   }
 };
 

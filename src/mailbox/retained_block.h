@@ -33,6 +33,14 @@ struct RingSize {
   bool Needs(uint32_t second, uint32_t last_second) const { return uint64_t{second} + seconds >= last_second; }
 };
 
+// A message that has come back from its reader's association unsent, so that its copy is in no doubt.
+struct NeverSent {
+  uint64_t reader = 0;
+  uint64_t tsn = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.reader, self.tsn); }
+};
+
 // The counts run through the end of the block, so any block that is left shows how many copies before it are gone.
 struct BlockNotes {
   // It stands where a message has the length of its address, so no reader takes the notes for a message.
@@ -48,6 +56,8 @@ struct BlockNotes {
   // association on which each message went, and later those associations whose programs have died.
   std::vector<uint64_t> readers;
   std::vector<uint64_t> lost_readers;
+  bool is_spared = false;  // Its messages have left their ring, so they are older than any that are still there.
+  std::vector<NeverSent> never_sent;
 
   void NoteNoReceipt(size_t message) {
     lacks_receipt.resize(message / 8 + 1);
@@ -58,7 +68,7 @@ struct BlockNotes {
   }
   static void Fields(auto& self, auto&& visit) {
     visit(self.reads, self.without_receipt, self.ring.bytes, self.mark, self.run, self.ring.seconds, self.lacks_receipt,
-          Appended(self.readers), Appended(self.lost_readers));
+          Appended(self.readers), Appended(self.lost_readers), Appended(self.is_spared), Appended(self.never_sent));
   }
 };
 

@@ -14,6 +14,8 @@ constexpr Duration kNoteLastBlockEvery = 1h;
 
 uint32_t RunOf(const sctp::Send& block) { return block.number.value >> 32; }
 uint32_t SecondOf(const sctp::Send& block) { return static_cast<uint32_t>(block.number.value); }
+bool IsLasting(const sctp::Send& block) { return block.message.stream != 0; }
+RequestNumber NumberOf(uint32_t run, uint32_t second) { return {uint64_t{run} << 32 | second}; }
 
 }  // namespace
 
@@ -45,11 +47,20 @@ void RetainedReads::Walk(DeliveryNumber& after, auto&& visit) const {
 uint32_t RetainedReads::OwnersTag() const { return AsideQueue::TagOf(service_.store.PositionOf(application_).owner); }
 
 void RetainedReads::Change(InstanceId instance, const Retention& change) {
-  if (!change.block.empty()) Add(change);
+  if (!change.block.empty()) Add(NumberOf(change.run, change.second), change.block, /*is_lasting=*/false);
+  if (!change.lasting_block.empty()) {
+    if (owners_run_.number == 0 || change.run == owners_run_.number) owners_run_.second = change.second;
+    AddLasting(change.lasting_block);
+    // A file cannot be sifted, so those that may have a lost reader's copies stay whole.
+    Stored known = stored();
+    ++known.generation;
+    Remove({}, known);
+  }
   // A deposed instance may not know yet that it has ended, so its release does not count.
   const uint32_t owner = OwnersTag();
   if (change.run == 0 || AsideQueue::TagOf(instance) != owner) return;
   if (Stored known = stored(); known.owner != owner || known.run != change.run || known.has_owner_ended) {
+    if (known.run != change.run) known.generation = 0;
     known.paused = PausedOwners();
     std::erase(known.paused, owner);
     known.has_owner_ended = false;
@@ -61,7 +72,11 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
   Reach& reach = reaches_[change.run];
   reach = {{change.ring_seconds}, change.second, change.block.empty() ? reach.last_block : last()};
   if (change.run != owners_run_.number) owners_run_ = {change.run};
-  owners_run_.released_before = change.released_before;
+  owners_run_.released_before = std::max(owners_run_.released_before, change.released_before);
+  owners_run_.second = change.second;
+  if (!change.holds) return;
+  owners_run_.holds.clear();
+  for (const Hold& hold : *change.holds) owners_run_.holds[hold.reader] = hold;
 }
 
 // Beyond the limit, a tag that no instance has stands for the others. Only the operator can clear that.
@@ -114,10 +129,11 @@ RetainedReads::Parcel RetainedReads::TakeSurplus(uint64_t id) {
   DeliveryNumber after = leaving_.empty() ? DeliveryNumber{} : leaving_.back().numbers.back();
   Leaving taken{id};
   Parcel parcel;
+  uint32_t run = 0;
   const auto take = [&](DeliveryNumber number, const sctp::Send& block) {
-    const bool is_whole = taken.bytes >= std::min(kBytesInParcel, room_ / 8) || RunOf(block) != parcel.run;
+    const bool is_whole = taken.bytes >= std::min(kBytesInParcel, room_ / 8) || RunOf(block) != run;
     if (is_whole && !parcel.blocks.empty()) return false;
-    parcel.run = RunOf(block);
+    run = RunOf(block);
     parcel.last_second = std::max(parcel.last_second, SecondOf(block));
     Append(parcel.blocks.emplace_back(), block.message.payload.Flat().view());
     taken.numbers.push_back(number);
@@ -125,6 +141,8 @@ RetainedReads::Parcel RetainedReads::TakeSurplus(uint64_t id) {
     return true;
   };
   for (size_t page = 0; page < kPagesInParcel; ++page) Walk(after, take);
+  taken.is_of_ring = run == RunAtWork();
+  parcel.run = taken.is_of_ring ? RunOfFiles() : run;
   if (!taken.numbers.empty()) leaving_.push_back(std::move(taken));
   return parcel;
 }
@@ -145,6 +163,7 @@ std::optional<uint64_t> RetainedReads::RemoveSaved(Instant now, bool has_mate) {
   if (oldest.disks != Disks::kBoth && has_mate && !cannot_wait) return std::nullopt;
   const DeliveriesAside blocks = service_.store.Find(mailbox_)->aside();
   std::erase_if(oldest.numbers, [&](DeliveryNumber number) { return !blocks.contains(number); });
+  if (oldest.is_of_ring) Spare(oldest.numbers);
   Stored counted = stored();
   ++counted.moved;
   Remove(std::move(oldest.numbers), counted);
@@ -166,14 +185,58 @@ RetainedReads::Stored RetainedReads::stored() const {
   return stored;
 }
 
-void RetainedReads::Add(const Retention& change) {
+void RetainedReads::Add(RequestNumber run_and_second, ByteView block, bool is_lasting) {
   Recorder& log = service_.recorder;
   if (!service_.store.Find(mailbox_)) log.Record(Regrouped{mailbox_});
   const DeliveryNumber number = last().next();
-  const RequestNumber run_and_second{uint64_t{change.run} << 32 | change.second};
-  log.Record(Returned{mailbox_, {}, {run_and_second, number.value, {Payload(change.block), AsideQueue::kNobody}}});
+  log.Record(Returned{mailbox_, {}, {run_and_second, number.value, {Payload(block), AsideQueue::kNobody, is_lasting}}});
   log.Record(Offered{mailbox_, number});
   log.Record(Committed{mailbox_, number, std::nullopt, {.set_aside = {number}}, log.unreplicated_commits()});
+}
+
+// The host lets a run's files expire together, so each hour has a run of its own. A proxy's run is odd, as are its
+// files'.
+void RetainedReads::AddLasting(ByteView block) {
+  constexpr uint32_t kSecondsInHour = 3600;
+  const uint32_t run = (stored().run | 1) + 1 + 2 * (owners_run_.second / kSecondsInHour);
+  Add(NumberOf(std::max(run, 2U), owners_run_.second), block, /*is_lasting=*/true);
+}
+
+void RetainedReads::Spare(std::span<const DeliveryNumber> numbers) {
+  const auto& holds = owners_run_.holds;
+  if (holds.empty()) return;
+  Bytes spared;
+  int64_t time = 0;
+  BlockNotes notes{.is_spared = true};
+  const auto flush = [&] {
+    if (spared.empty()) return;
+    AddToBlock(spared, time, notes);
+    AddLasting(std::exchange(spared, {}));
+    notes.readers.clear();
+  };
+  const auto sift = [&](const sctp::Send& send) {
+    const Payload encoded = send.message.payload.Flat();
+    const RetainedBlock block(encoded.view());
+    if (!block.notes || block.notes->readers.size() != block.messages.size()) return;
+    if (block.time != time || spared.size() >= kBytesOfBlocksOnPage) flush();
+    time = block.time;
+    for (size_t index = 0; index < block.messages.size(); ++index) {
+      const auto found = holds.find(block.notes->readers[index]);
+      if (found == holds.end()) continue;
+      const Hold& hold = found->second;
+      const bool is_in_span = SecondOf(send) >= hold.from_second && SecondOf(send) <= hold.through_second;
+      if (IsLasting(send) ? hold.is_lost : !is_in_span) continue;
+      AddToBlock(spared, time, block.messages[index]);
+      notes.readers.push_back(hold.reader);
+    }
+  };
+  for (const DeliveryNumber number : numbers) {
+    std::optional<sctp::Send> send;
+    (*service_.store.Find(mailbox_)->aside().From(number))
+        .delivery.Visit(Overloaded{[&](const SendFailed& failed) { send = failed.send; }, [](const auto&) {}});
+    if (send) sift(*send);
+  }
+  flush();
 }
 
 void RetainedReads::Remove(std::vector<DeliveryNumber> numbers, std::optional<Stored> stored) {
@@ -211,6 +274,7 @@ void RetainedReads::SweepReleased() {
     released.push_back(number);
     return true;
   });
+  Spare(released);
   Remove(std::move(released));
 }
 
@@ -246,13 +310,22 @@ void RetainedReads::SweepOld(Instant now) {
 std::vector<Bytes> RetainedReads::List(DeliveryNumber& after, DeliveryNumber through) const {
   std::vector<Bytes> page;
   size_t bytes = 0;
+  const DeliveryNumber began_after = after;
+  const bool may_spare = !owners_run_.holds.empty();
   Walk(after, [&](DeliveryNumber number, const sctp::Send& block) {
-    if (number > through || bytes >= kBytesOfBlocksOnPage) return false;
+    if (bytes >= kBytesOfBlocksOnPage) return false;
+    if (number > through && !IsLasting(block)) return may_spare;
     Append(page.emplace_back(), block.message.payload.Flat().view());
     bytes += page.back().size();
     return true;
   });
+  if (page.empty() && after == last()) after = began_after;  // The ring's new blocks must not keep the list going.
   return page;
+}
+
+uint32_t RetainedReads::RunOfFiles() const {
+  const uint32_t run = RunAtWork();
+  return run == 0 ? 0 : run + 2 * stored().generation;
 }
 
 uint32_t RetainedReads::RunAtWork() const {
@@ -261,13 +334,14 @@ uint32_t RetainedReads::RunAtWork() const {
 }
 
 void RetainedReads::Drop(DeliveryNumber& after, DeliveryNumber through) {
-  const uint32_t spared = RunAtWork();
+  const uint32_t at_work = RunAtWork();
   std::vector<DeliveryNumber> dropped;
   Walk(after, [&](DeliveryNumber number, const sctp::Send& block) {
     if (number > through) return false;
-    if (RunOf(block) != spared) dropped.push_back(number);
+    if (RunOf(block) != at_work) dropped.push_back(number);
     return true;
   });
+  Spare(dropped);  // The operator has not been shown those that are only held.
   Remove(std::move(dropped));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <functional>
 #include <map>
@@ -18,6 +20,9 @@ namespace hitless::mailbox {
 // Beyond three quarters of their room the oldest are a *surplus*, which the host moves to the machines' disks in
 // parcels. If the room fills all the same, the runs give up what they do not need, and the sidecar is told to stop
 // feeding its program.
+//
+// A proxy has one run for good, in which each copy names its reader. The copies that it *holds* are *spared* when their
+// block leaves the state: they go into a block of a run that has ended, and so stay.
 //
 // The blocks lie in a mailbox of their own, like the items of an AsideQueue and by the same facts. A send's number is
 // its block's run and second. No two have the same context, since an AsideQueue counts by that.
@@ -44,6 +49,8 @@ class RetainedReads {
   void NoteOwner(bool is_attached);
   bool may_have_ended() const { return owner_ == Owner::kAway && RunAtWork() != 0; }
   uint32_t RunAtWork() const;  // or zero
+  // The run by which the host knows the files of that one. When it changes, the earlier files stay.
+  uint32_t RunOfFiles() const;
   uint32_t released_before() const { return RunAtWork() == owners_run_.number ? owners_run_.released_before : 0; }
 
   // The tags of owners that have gone, and whose programs are not known to have ended. One that was only paused may
@@ -69,7 +76,8 @@ class RetainedReads {
   void NoteSoleFiles(Bytes files);
 
   DeliveryNumber last() const { return service_.store.PositionOf(mailbox_).last; }
-  // Each of these takes a page of the blocks up to `through`, and moves `after` past it.
+  // Each of these takes a page of the blocks up to `through`, and moves `after` past it. The list also has
+  // the copies that were spared since, whose blocks it would have missed.
   std::vector<Bytes> List(DeliveryNumber& after, DeliveryNumber through) const;
   void Drop(DeliveryNumber& after, DeliveryNumber through);  // but not those of the program that is at work
 
@@ -83,16 +91,19 @@ class RetainedReads {
     Bytes sole_files;
     std::vector<uint32_t> paused;  // before `owner`
     bool has_owner_ended = false;
+    uint32_t generation = 0;  // of the files of `run`
 
     static void Fields(auto& self, auto&& visit) {
       visit(self.moved, Appended(self.owner), Appended(self.run), Appended(self.sole_files), Appended(self.paused),
-            Appended(self.has_owner_ended));
+            Appended(self.has_owner_ended), Appended(self.generation));
     }
   };
   struct Run {
     uint32_t number = 0;
     uint32_t released_before = 0;  // a second
     DeliveryNumber swept_through;
+    uint32_t second = 0;                        // the latest
+    absl::flat_hash_map<uint64_t, Hold> holds;  // by reader
   };
   struct Reach {
     RingSize ring;
@@ -105,6 +116,7 @@ class RetainedReads {
     size_t bytes = 0;
     Disks disks = Disks::kNone;
     Instant saved_at;
+    bool is_of_ring = false;
   };
   // At that time, the programs of the blocks up to `last` had ended, but for one run's.
   struct Note {
@@ -115,7 +127,10 @@ class RetainedReads {
 
   Stored stored() const;
   uint32_t OwnersTag() const;
-  void Add(const Retention& change);
+  void Add(RequestNumber run_and_second, ByteView block, bool is_lasting);
+  void AddLasting(ByteView block);
+  // Call it before those blocks are removed.
+  void Spare(std::span<const DeliveryNumber> numbers);
   void Remove(std::vector<DeliveryNumber> numbers, std::optional<Stored> stored = std::nullopt);
   // Visits a page of the blocks after `after`, and moves that past each for which `visit` returns true.
   void Walk(DeliveryNumber& after, auto&& visit) const;

@@ -64,6 +64,20 @@ class TheOneList : public testing::Test {
   std::map<uint32_t, mailbox::BlockNotes> notes_;
 };
 
+TEST_F(TheOneList, HasWhatALostReaderOfAProxyWasSentWithTheSparedFirst) {
+  const auto block = [](std::string_view letters, const mailbox::BlockNotes& notes) {
+    Bytes bytes;
+    for (const uint8_t& letter : AsBytes(letters))
+      mailbox::AddToBlock(bytes, 1, {.tsn = letter, .payload = {&letter, 1}});
+    mailbox::AddToBlock(bytes, 1, notes);
+    return bytes;
+  };
+  const std::vector blocks{block("bcd", {.run = kRunAtWork, .readers = {7, 8, 7}}),
+                           block("a", {.readers = {7}, .is_spared = true}),
+                           block("", {.lost_readers = {7}, .never_sent = {{7, 'd'}}})};
+  EXPECT_THAT(Export({}, blocks), ElementsAre("a no_receipt", "b no_receipt"));
+}
+
 TEST_F(TheOneList, HasWhatEndedProgramsHadReadWithoutAReceipt) {
   const std::vector blocks{Block(1, 10, "aBcdefghiJ"), Block(kRunAtWork, 20, "Kl")};
   EXPECT_THAT(Export({}, blocks), ElementsAre("b no_receipt", "j no_receipt"));

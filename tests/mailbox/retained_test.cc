@@ -52,6 +52,53 @@ TEST_F(Retaining, ARunReleasesOnlyItsOwnEarlierSeconds) {
   }
 }
 
+// Each letter is a message, whose reader has that number.
+Bytes ProxysBlock(std::string_view letters) {
+  Bytes block;
+  BlockNotes notes{.run = 1};
+  for (const char& letter : letters) {
+    AddToBlock(block, 0, {.payload = AsBytes(std::string_view(&letter, 1))});
+    notes.readers.push_back(std::tolower(letter));
+  }
+  AddToBlock(block, 0, notes);
+  return block;
+}
+
+TEST_F(Retaining, OnlyTheHeldCopiesOutlastTheirRing) {
+  Retain(owner, {.run = 1, .second = 1, .block = ProxysBlock("abc")});
+  Retain(owner, {.run = 1, .second = 2, .block = ProxysBlock("ABC")});
+  const std::vector<Hold> holds{{.reader = 'a', .is_lost = true}, {.reader = 'b', .from_second = 2}};
+  Retain(owner, {.run = 1, .second = 3, .released_before = 3, .holds = holds});
+  Run(500ms);
+  EXPECT_THAT(Retained(a()), ElementsAre("a", "A", "B"));
+
+  RetainedReads& reads = *a().server.RetainedOf("app");
+  DeliveryNumber after;
+  reads.Drop(after, reads.last());
+  EXPECT_THAT(Retained(a()), ElementsAre("B")) << "The operator has not been shown it.";
+}
+
+TEST_F(Retaining, AListHasTheCopiesThatWereSparedWhileItWasMade) {
+  Retain(owner, {.run = 1, .second = 1, .block = ProxysBlock("ab")});
+  Run();
+  const DeliveryNumber through = a().server.RetainedOf("app")->last();
+  Retain(owner, {.run = 1, .second = 3, .released_before = 3, .block = ProxysBlock("c"), .holds = {{{.reader = 'a'}}}});
+  Run(500ms);
+  DeliveryNumber after;
+  const std::vector<Bytes> page = a().server.RetainedOf("app")->List(after, through);
+  ASSERT_EQ(page.size(), 1U);
+  EXPECT_EQ(ItemsInBlock(page[0]).at(0).payload, Bytes{'a'});
+}
+
+TEST_F(Retaining, TheLossOfAReaderKeepsTheFilesThatItsRunHasSoFar) {
+  Retain(owner, {.run = 1}, "first");
+  Run();
+  const uint32_t before = a().server.RetainedOf("app")->RunOfFiles();
+  Retain(owner, {.run = 1, .lasting_block = ProxysBlock("a")});
+  Run();
+  EXPECT_NE(a().server.RetainedOf("app")->RunOfFiles(), before);
+}
+
 TEST_F(Retaining, ABlockThatIsMadeDuringATakeoverReachesTheSurvivor) {
   Retain(owner, {.run = 1}, "before");
   Run();

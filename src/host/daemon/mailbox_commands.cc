@@ -81,6 +81,7 @@ class MailboxCommands {
       if (!reads) return NotServed();
       Blocks rest = RestOf(asked, *reads);
       reads->Drop(rest.after, rest.through);
+      rest.run_at_work = reads->RunOfFiles();  // for DropArchived
       return AdminReply{.body = BodyOf(rest).dump()};
     });
   }

@@ -119,7 +119,7 @@ std::optional<Archivist::Surplus> Archivist::StepPrimary(Instant now, node::Node
   for (const std::string& application : RetainedReads::ApplicationsIn(node.copies().front()->mailboxes)) {
     RetainedReads* const reads = node.server().RetainedOf(application);
     if (reads == nullptr) break;
-    sight.at_work.push_back({{application, reads->RunAtWork()}, reads->released_before()});
+    sight.at_work.push_back({{application, reads->RunOfFiles()}, reads->released_before()});
     for (const Saved& each : saved) {
       if (each.application == application) reads->OnSaved(now, each.parcel, each.disks);
     }

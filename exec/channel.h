@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580022;
+inline constexpr uint32_t kChannelVersion = 0x48580023;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -208,6 +208,7 @@ struct SocketSlot {
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
   std::atomic<uint32_t> offset;            // how much it has had of the next
   std::atomic<bool> peeked;                // at the next
+  std::atomic<uint64_t> last_begun;        // the serial of the last record of which it has had a part, or a peek
   // The socket holds at least so many records. Each is a message of at most that size, unless the size is kMixed.
   static constexpr uint32_t kMixed = UINT32_MAX;
   std::atomic<int32_t> records;

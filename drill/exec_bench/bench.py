@@ -31,8 +31,8 @@ from pair import HOSTS, Pair, child_of, shell, until
 
 Result = dict[str, Any]
 LEDGER_PORT = 7001
-CONTRACTS = {program: ["--finished-by", "rest"] for program in ("echo", "m3ua", "guide", "ngap")}
-CONTRACTS["diameter"] = ["--finished-by", "answer"]
+CONTRACTS = {program: ["--finished-by", "rest"] for program in ("echo", "ngap")}
+CONTRACTS |= {program: ["--finished-by", "answer"] for program in ("m3ua", "guide", "diameter")}
 # It acknowledges each line once that is in the file.
 LEDGER_SERVER = f"""
 import os, socketserver, sys

@@ -54,7 +54,7 @@ void Fence::OnCall(const seccomp_notif& call) {
   }
   if (reach == Reach::kLog && HoldOutput(call)) return;
   // A caller that has just been killed cannot be looked into, so its call seems to be an effect. It will never be made.
-  if (!filter_.IsWaiting(call.id)) return;
+  if (is_shut_ || !filter_.IsWaiting(call.id)) return;
   waiters_.push_back({call.id, work_.Await(OpenWork::Urgency::kEffect), commons_.output_taken});
 }
 
@@ -107,6 +107,11 @@ void Fence::Turn() {
     if (commons_.output_passed < waiter.output && !commons_.output_is_journal) return;
     filter_.Continue(waiter.call);
   }
+}
+
+void Fence::Shut() {
+  is_shut_ = true;
+  waiters_.clear();
 }
 
 void Fence::Finish() {

@@ -27,6 +27,8 @@ class Fence {
   void OnCalls();
   // Call it whenever a fate may have changed.
   void Turn();
+  // The program has died. What is left of it must not act on messages that pass to a successor, so no effect goes on.
+  void Shut();
   // Once no fate can change any more. It passes on the rest of the output.
   void Finish();
 
@@ -54,6 +56,7 @@ class Fence {
   Effects effects_;
   HeldOutput output_;
   std::deque<Waiter> waiters_;  // in the order of their marks
+  bool is_shut_ = false;
   bool must_end_program_ = false;
   bool may_have_sent_kill_ = false;
 };

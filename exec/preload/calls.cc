@@ -125,9 +125,8 @@ Result Accept(const Handle& handle, sockaddr* address, socklen_t* size, int flag
   if (handle.slot().one_to_many) return -EOPNOTSUPP;
   if ((flags & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) != 0) return -EINVAL;
   while (handle.slot().accepting) {
-    Inbound arrival;
     if (IsAtWork() && !MustNotWait(handle.descriptor)) EndWork();
-    const Result peeked = Checked(HITLESS_NEXT(recv)(handle.descriptor, &arrival, sizeof arrival, MSG_PEEK));
+    const Result peeked = AwaitRecord(handle);
     if (peeked <= 0) return peeked < 0 ? peeked : -EINVAL;
     if (!handle.IsCurrent()) return -EBADF;
     // There is one record for all who wait, which the sidecar removes with the last of them.

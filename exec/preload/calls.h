@@ -22,6 +22,8 @@ void PlugIfAsked(const Handle& handle, const Reply& reply);
 // receive.cc
 // With `leaves_error`, the socket keeps its error for the next call, and stays readable.
 Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_error = false);
+// Waits for the socket's next record, and leaves it there. Returns zero at the end.
+Result AwaitRecord(const Handle& handle, int flags = 0);
 Result NextSize(const Handle& handle);  // FIONREAD
 
 // work.cc: whether this thread has read a message, and has not come back to wait for the next.

@@ -96,6 +96,7 @@ Result HearOnce(int connection, const Handle& handle, const Question& question, 
   if (question.interruptible) {
     const auto timeout = OptionOf<timeval>(handle.descriptor, SO_SNDTIMEO);
     syscall(SYS_setsockopt, connection, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+    if (handle.call.is_interrupted()) return -EINTR;
     return Checked(HITLESS_NEXT(recvmsg)(connection, &message, MSG_CMSG_CLOEXEC));
   }
   Result result = -EINTR;
@@ -150,8 +151,9 @@ bool Belongs(const Handle& handle, sctp_assoc_t id) {
 std::optional<Handle> Find(int descriptor) {
   const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
   if (listed == 0) return std::nullopt;
+  const CallStart call;
   const int saved = errno;
-  Handle handle{descriptor, listed - 1, OptionOf<uint64_t>(descriptor, SO_COOKIE)};
+  Handle handle{descriptor, listed - 1, OptionOf<uint64_t>(descriptor, SO_COOKIE), call};
   if (handle.cookie != 0 && handle.slot().cookie != handle.cookie) {  // A child of vfork may have replaced the entry.
     NoteIfOurs(descriptor);
     handle.index = slot_of[descriptor] - 1;

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "channel.h"
-#include "preload/libc.h"
+#include "preload/jumps.h"
 
 // Which of the program's descriptors are SCTP sockets, and how to ask the sidecar about them.
 namespace hitless::exec {
@@ -13,6 +13,7 @@ struct Handle {
   mutable int descriptor = -1;
   uint32_t index = 0;
   uint64_t cookie = 0;
+  CallStart call;
 
   SocketSlot& slot() const;
   // Another thread may close the descriptor during a wait, and its number may be reused. The handle then turns to the

@@ -25,6 +25,18 @@ class IfLeft {
 // This thread is unblocking signals, and so takes any that is on its way to another.
 inline thread_local volatile bool is_admitting_signals = false;
 
+// How many handlers without SA_RESTART this thread has run.
+inline thread_local volatile uint32_t interruptions = 0;
+
+// A call of ours makes many system calls before the one that waits. A signal among those must end it, as on Linux.
+class CallStart {
+ public:
+  bool is_interrupted() const { return interruptions != interruptions_; }
+
+ private:
+  uint32_t interruptions_ = interruptions;
+};
+
 class DeferredSignals {
  public:
   DeferredSignals() { Defer(&mask_); }

@@ -81,7 +81,7 @@ class Selection {
 };
 
 // Returns zero if it has found nothing, or cannot tell.
-[[gnu::noinline]] int PollSelected(std::span<pollfd> watches, int timeout_ms) {
+[[gnu::noinline]] int PollSelected(std::span<pollfd> watches, int timeout_ms, CallStart call) {
   Commons& commons = TheCommons();
   const uint32_t feeds = commons.feeds;
   Selection selection(watches);
@@ -93,24 +93,27 @@ class Selection {
   const Answer answer = Ask({}, {.call = Call::kAwaitInput, .first = static_cast<int>(feeds), .is_news = true});
   const int connection = answer.enclosure.get();
   if (connection < 0) return 0;
-  const auto sleep = [&] { return selection.Poll(std::min<unsigned>(timeout_ms, kLongestSleepMs), connection); };
+  const auto sleep = [&] {
+    return selection.Poll(call.is_interrupted() ? 0 : std::min<unsigned>(timeout_ms, kLongestSleepMs), connection);
+  };
   if (const Result ready = deferred.AdmitDuring(sleep, connection)) return static_cast<int>(ready);
   return selection.Choose() ? selection.Poll(0) : 0;
 }
 
 }  // namespace
 
-int PollMany(pollfd* watches, nfds_t count, int timeout_ms) {
+int PollMany(pollfd* watches, nfds_t count, int timeout_ms, CallStart call) {
   using Clock = std::chrono::steady_clock;
   if (count >= kFewest && watches && HasCommons()) {
     const int saved = errno;
     const Clock::time_point began = Clock::now();
-    const int ready = PollSelected({watches, count}, timeout_ms);
+    const int ready = PollSelected({watches, count}, timeout_ms, call);
     if (ready >= 0) errno = saved;
     if (ready != 0) return ready;
     const int64_t spent_ms = (Clock::now() - began) / std::chrono::milliseconds(1);
     if (timeout_ms > 0) timeout_ms = static_cast<int>(std::max<int64_t>(timeout_ms - spent_ms, 0));
   }
+  if (timeout_ms != 0 && call.is_interrupted()) return errno = EINTR, -1;
   return HITLESS_NEXT(poll)(watches, count, timeout_ms);
 }
 

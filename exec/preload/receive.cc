@@ -170,6 +170,8 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
       Remove(handle, header, takes);
       if (is_message) NoteRead(header.serial);
       TrimIfAsked(handle);
+    } else {
+      slot.last_begun = header.serial;
     }
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
     if ((flags & MSG_PEEK) != 0) slot.peeked = true;
@@ -182,6 +184,15 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
 }
 
 }  // namespace
+
+// The kernel does the waiting, so O_NONBLOCK, SO_RCVTIMEO, signals and cancellation all act as they should.
+Result AwaitRecord(const Handle& handle, int flags) {
+  const bool is_interrupted = handle.call.is_interrupted();
+  const int waiting = is_interrupted ? MSG_DONTWAIT : flags & MSG_DONTWAIT;
+  char first = 0;
+  const Result size = Checked(HITLESS_NEXT(recv)(handle.descriptor, &first, 1, MSG_PEEK | waiting));
+  return is_interrupted && size == -EAGAIN && !MustNotWait(handle.descriptor, flags) ? -EINTR : size;
+}
 
 Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_error) {
   SocketSlot& slot = handle.slot();
@@ -199,6 +210,7 @@ Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_err
     if (IsAtWork() && !MustNotWait(handle.descriptor, flags)) EndWork();
     if (TheCommons().paused && (idle || failed || result == -ESHUTDOWN)) {
       if (MustNotWait(handle.descriptor, flags)) return -EAGAIN;
+      if (handle.call.is_interrupted()) return -EINTR;
       usleep(kPausedNapUs);
       if (!handle.IsCurrent()) return -EBADF;
       continue;
@@ -211,11 +223,9 @@ Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_err
       message.msg_namelen = message.msg_controllen = 0;
       return 0;
     }
-    // The kernel does the waiting, so O_NONBLOCK, SO_RCVTIMEO, signals and cancellation all act as they should.
     const Sleeper sleeper(handle);
     if (slot.idle) continue;
-    char first = 0;
-    const Result woken = Checked(HITLESS_NEXT(recv)(handle.descriptor, &first, 1, MSG_PEEK | (flags & MSG_DONTWAIT)));
+    const Result woken = AwaitRecord(handle, flags);
     if (woken < 0 && woken != -EBADF) return woken;
     if (!handle.IsCurrent()) return -EBADF;
   }

@@ -128,6 +128,7 @@ void OnSignal(int number, siginfo_t* info, void* context) {
   const bool is_passed_on = was_admitting && PassToMainThread(number, *info);
   errno = saved;
   is_admitting_signals = false;  // The handler may never return.
+  if (!is_passed_on) interruptions = interruptions + 1;
   if (!is_passed_on) handlers[number].load()(number, info, context);
   is_admitting_signals = was_admitting;
 }

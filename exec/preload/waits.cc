@@ -48,8 +48,9 @@ extern "C" {
 int OurPoll(pollfd* watches, nfds_t count, int timeout) __asm__("poll");
 int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) __asm__("ppoll");
 int OurPoll(pollfd* watches, nfds_t count, int timeout) {
+  const CallStart call;
   NoteWait(watches, count);
-  return WithErrors(watches, count, PollMany(watches, count, timeout));
+  return WithErrors(watches, count, PollMany(watches, count, timeout, call));
 }
 int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) {
   NoteWait(watches, count);

@@ -22,12 +22,25 @@ uint32_t ChecksumOfDialled(const Association& link) {
 
 }  // namespace
 
+// A port that was drawn for the socket is an inherited association's only by chance, unless the socket had opened that.
+bool AssociationTable::IsOnPortOf(const Association& association, const Socket& socket) const {
+  return association.up.local_port == socket.port &&
+         (socket.port_is_chosen || !association.inherited || had_before_.contains(association.up.association));
+}
+
+void AssociationTable::BeforeDisowning() {
+  had_before_.clear();
+  for (const auto& [id, association] : all) {
+    if (association->socket && association->up.local_port == association->socket->port) had_before_.insert(id);
+  }
+}
+
 // One that is ending is of use only for its messages: the program reads those and the end, and connects again.
-bool Fits(const Association& attempt, const Association& candidate) {
+bool AssociationTable::Fits(const Association& attempt, const Association& candidate) const {
   const Socket& socket = *attempt.socket;
   const uint32_t dialled = candidate.transcript.dialled();
   const bool is_alike = candidate.is_dialled_from_any_port() && (dialled == 0 || dialled == ChecksumOfDialled(attempt));
-  const bool same_port = candidate.up.local_port == socket.port || (!socket.port_is_chosen && is_alike);
+  const bool same_port = IsOnPortOf(candidate, socket) || (!socket.port_is_chosen && is_alike);
   return same_port && candidate.SharesPeerWith(attempt) && (!candidate.is_ending() || candidate.has_messages());
 }
 

@@ -27,6 +27,11 @@ class AssociationTable {
   void Attach(Association& association, Socket& socket);
   // For an attempt to connect, and again once that has succeeded. Returns the links that it has given new marks.
   std::vector<AssociationRef> MarkLinks(Association& link);
+  // Whether its port says that it is that socket's.
+  bool IsOnPortOf(const Association& association, const Socket& socket) const;
+  void BeforeDisowning();
+  // Whether the program, which connects to a peer, can be given an association that there is to that peer already.
+  bool Fits(const Association& attempt, const Association& candidate) const;
   // The unclaimed associations that could take the place of that attempt, the oldest first.
   std::vector<AssociationRef> Fitting(const Association& attempt, client::Client* gateway);
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
@@ -42,9 +47,7 @@ class AssociationTable {
   Commons& commons_;
   sctp_assoc_t last_id_ = SCTP_ALL_ASSOC;
   std::set<std::pair<IpAddress, uint16_t>> with_several_links_;  // peers, by address and port
+  absl::flat_hash_set<client::Association> had_before_;  // on their sockets' ports, when the program last was the owner
 };
-
-// Whether the program, which connects to a peer, can be given an association that there is to that peer already.
-bool Fits(const Association& attempt, const Association& candidate);
 
 }  // namespace hitless::exec

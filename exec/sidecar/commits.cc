@@ -140,11 +140,9 @@ bool Commits::has_news() const {
 void Commits::Collect() {
   collected_ = context_.commons.steps;
   context_.outflow.CollectWrites();
+  // So only a message of which it had had a part by now can have led to those writes, and yet not be among the reads.
+  for (Socket* const socket : context_.sockets.unread) socket->begun_before_writes = socket->slot.last_begun;
   context_.inflow.CollectReads();
-  begun_when_collected_.clear();
-  for (const Socket* const socket : context_.sockets.unread) {
-    if (const Record* const begun = socket->pipe.begun()) begun_when_collected_.insert(begun->header.serial);
-  }
   context_.receipts.open().Match();
 }
 
@@ -214,8 +212,7 @@ bool Commits::Expose(bool has_effect) {
   for (const Socket* const socket : context_.sockets.unread) {
     const Record* const begun = socket->pipe.begun();
     if (!begun || begun->association->forgotten) continue;
-    // The output was collected first, so it cannot follow from a message that was begun only afterwards.
-    const bool may_have_output = context_.uplink->has_output() && begun_when_collected_.contains(begun->header.serial);
+    const bool may_have_output = context_.uplink->has_output() && begun->header.serial == socket->begun_before_writes;
     if (!has_effect && !may_have_output) {
       is_all = false;
     } else if (begun->sequence == 0) {
@@ -284,7 +281,7 @@ void Commits::Commit(Kind kind) {
 void Commits::PollSafety() {
   const Mark before = safe_;
   safe_ = std::max(safe_, context_.can_commit() ? context_.uplink->PollAccepted() : committed_);
-  if (void_.second != UINT64_MAX && exposed_ >= safe_) context_.commons.safe_steps = safe_;
+  if (lets_effects_pass_ && exposed_ >= safe_) context_.commons.safe_steps = safe_;
   if (safe_ != before) awaited_since_ = awaited_ > safe_ ? context_.now : kNever;
   while (!waits_.empty() && waits_.front() <= safe_) waits_.pop_front();
   for (; !senders_.empty() && FateOf(senders_.front().first) != Fate::kOpen; senders_.pop_front()) {
@@ -410,6 +407,11 @@ void Commits::Undo(bool is_last_read_to_blame) {
 
 void Commits::Void() {
   if (void_.second != UINT64_MAX) void_ = {safe_, UINT64_MAX};
+  LetNoEffectPass();
+}
+
+void Commits::LetNoEffectPass() {
+  if (std::exchange(lets_effects_pass_, false)) ++context_.commons.steps;
 }
 
 bool Commits::must_end_program() const { return void_.second == UINT64_MAX && !context_.succession.is_over(); }
@@ -420,10 +422,9 @@ void Commits::WriteOff(bool is_undone) {
   PollSafety();
   const bool is_open = has_uncommitted_reads_ || context_.uplink->has_output() || committed_ > safe_;
   const bool holds_reads = parted_.value_or(Parted::kLivesOn) == Parted::kLivesOn && context_.receipts.HoldsAny();
-  if (is_undone && (is_open || holds_reads)) {
-    Void();
-    ++context_.commons.steps;  // so that each effect asks
-  }
+  // Those may be fed back to its twin. A program that is told to stop may still store them, and is soon ended.
+  const bool may_hold_doubts = !context_.succession.is_leaving() && context_.receipts.has_left_reads_in_doubt();
+  if (is_undone && (is_open || holds_reads || may_hold_doubts)) Void();
   context_.uplink->WriteOff();
   committed_ = collected_ = context_.commons.steps;
   safe_ = std::max(safe_, committed_);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <variant>
 
 #include "fence/open_work.h"
@@ -56,6 +55,8 @@ class Commits {
 
   void SetUnfinishedAside(Association& association);  // Its reader has died.
 
+  // From now on each effect stops in the fence, however safe all that the program has done.
+  void LetNoEffectPass();
   // The last commit of a program that has handed over, or is gone. It must be muted.
   void Conclude(Parted parted);
   // Whatever is not accepted never will be.
@@ -108,7 +109,6 @@ class Commits {
   std::optional<Parted> parted_;
 
   Mark collected_;
-  std::set<uint64_t> begun_when_collected_;  // by their serials
   Mark committed_;
   Mark safe_;
   Mark exposed_;  // The program may have any effect up to here without asking.
@@ -127,6 +127,7 @@ class Commits {
   Instant died_at_ = kNever;  // a process of several
 
   bool sees_effects_ = true;
+  bool lets_effects_pass_ = true;
   bool is_jammed_ = false;
   bool is_effect_due_ = false;
   bool has_uncommitted_reads_ = false;

@@ -9,13 +9,6 @@ namespace {
 constexpr Duration kLookForReads = 2ms;
 constexpr Duration kLookForHunger = 100us;  // while more waits for a program that is given only what it keeps up with
 
-// A message that the operator has fed back is sent only in its turn, so that one commit sends it and consumes its
-// event.
-bool AwaitsEarlierReads(const Association& association, const client::Event& event) {
-  const auto* const failed = event.As<client::SendFailed>();
-  return failed && failed->context == mailbox::kFedBackContext && association.records != 0 && !association.down;
-}
-
 }  // namespace
 
 void Inflow::OnEvent(client::Association id, client::Event event) {
@@ -62,8 +55,8 @@ void Inflow::Pump(Association& association, bool at_once, size_t most) {
     const bool due = (context_.succession.Is<Serving>() && !association.is_replaying()) ||
                      (context_.succession.Is<Waiting>() && association.lost);
     return association.state == Association::State::kOpen && !association.is_next && (due || at_once) &&
-           !AwaitsEarlierReads(association, association.waiting.front()) && context_.rejoins.Admits(association) &&
-           context_.resets.Admits(association) && context_.answers.Admits(association, association.waiting.front()) &&
+           context_.rejoins.Admits(association) && context_.resets.Admits(association) &&
+           context_.answers.Admits(association, association.waiting.front()) &&
            context_.clearance.Admits(association, association.waiting.front());
   };
   for (; most != 0 && !association.waiting.empty() && may_go(); --most) {
@@ -109,7 +102,8 @@ void Inflow::Deliver(Association& association, client::Event& event) {
   if (socket) context_.replays.BeforeDelivery(association, event);
   if (const auto* const failed = event.As<client::SendFailed>()) {
     const client::Message& sent = failed->message;
-    if (failed->context == mailbox::kFedBackContext) return context_.aside.SendAgain(association, sent, event.sequence);
+    if (failed->context == mailbox::kFedBackContext)
+      return context_.aside.OnFeedFailed(association, sent, event.sequence);
     const sctp_sndrcvinfo info{.sinfo_stream = sent.stream,
                                .sinfo_flags = static_cast<uint16_t>(sent.unordered ? SCTP_UNORDERED : 0),
                                .sinfo_ppid = htonl(sent.payload_protocol),
@@ -253,8 +247,7 @@ void Inflow::OnRead(Record& record) {
   }
   if (--association.records != 0) return;
   PassOvertaking(association, UINT64_MAX);
-  const bool may_have_waited = !association.waiting.empty() && (association.waiting.front().As<client::SendFailed>() ||
-                                                                IsAnswer(association.waiting.front()));
+  const bool may_have_waited = !association.waiting.empty() && IsAnswer(association.waiting.front());
   if (may_have_waited && !std::exchange(association.has_backlog, true)) backlogs_.push_back(record.association);
 }
 

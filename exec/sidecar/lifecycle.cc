@@ -245,12 +245,12 @@ void Lifecycle::OfferToListener(Association& association) {
     Socket& socket = *listening;
     const bool many = socket.style == Socket::Style::kOneToMany;
     if (socket.dropped_at != kNever || !socket.CanReach(association.peers.front()) ||
-        (association.up.context != 0 && !many)) {
+        (association.up.context != 0 && !many) || !context_.associations.IsOnPortOf(association, socket)) {
       continue;
     }
     // The program's own attempt could only fail beside it, and with that its first writes.
     Association* const connecting = FindSibling(socket, association, State::kConnecting);
-    if (!connecting || !Fits(*connecting, association)) {
+    if (!connecting || !context_.associations.Fits(*connecting, association)) {
       Claim(association, socket);
     } else if (connecting->ordered) {
       ClaimFor(*connecting);
@@ -298,9 +298,11 @@ void Lifecycle::MarkLinks(Association& link) {
   }
 }
 
-// A sidecar of 1.0.0 has left no marks, so two that are up show it too.
+// Two that are up show that there are several, even without their marks.
 void Lifecycle::EndLinksInDoubt(Association& connecting, std::vector<AssociationRef>& fitting) {
-  const auto is_elsewhere = [&](const AssociationRef& each) { return each->up.local_port != connecting.socket->port; };
+  const auto is_elsewhere = [&](const AssociationRef& each) {
+    return !context_.associations.IsOnPortOf(*each, *connecting.socket);
+  };
   const auto is_rival = [&](const AssociationRef& each) { return is_elsewhere(each) && !each->is_ending(); };
   const auto is_marked = [&](const AssociationRef& each) {
     return is_elsewhere(each) && each->transcript.link() == Link::kOneOfSeveral;

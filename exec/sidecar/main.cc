@@ -188,6 +188,10 @@ class Supervisor : private OpenWork {
   }
 
   void OnEnded(Parted parted) {
+    if (parted == Parted::kDied) {
+      stack_->commits().LetNoEffectPass();
+      fence_.Shut();
+    }
     if (!stack_->is_over() && !fence_.may_have_sent_kill() && program_.WasKilled())
       stack_->commits().OnKilledByAnother();
     if (program_.has_ended() && program_.status() == 0) stack_->ownership().NoteSuccess();

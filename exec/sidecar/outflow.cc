@@ -192,11 +192,9 @@ void Outflow::NotePart(Association& association) {
   }
 }
 
-bool Outflow::SendOwn(Association& association, Letter letter, bool unordered) {
+bool Outflow::SendOwn(Association& association, Letter letter) {
   if (letter.stream >= association.up.outbound_streams) return false;
-  const sctp_sndrcvinfo info{.sinfo_stream = letter.stream,
-                             .sinfo_flags = static_cast<uint16_t>(unordered ? SCTP_UNORDERED : 0),
-                             .sinfo_ppid = htonl(letter.payload_protocol)};
+  const sctp_sndrcvinfo info{.sinfo_stream = letter.stream, .sinfo_ppid = htonl(letter.payload_protocol)};
   OnWrite(*association.socket, association,
           {.info = info, .payload = std::move(letter.payload), .step = ++context_.commons.steps, .is_sidecars = true});
   return true;

@@ -18,7 +18,7 @@ class Outflow {
   void Route(Socket& socket, Write write);
   void OnWrite(Socket& socket, Association& association, Write write);
   // A message of the sidecar's own. Returns whether the association takes it.
-  bool SendOwn(Association& association, Letter letter, bool unordered = false);
+  bool SendOwn(Association& association, Letter letter);
   void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
 
   // Afterwards the association has credit, or the socket is full. Zero stands for all of the socket's.

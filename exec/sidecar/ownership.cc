@@ -95,6 +95,7 @@ void Ownership::StepDown(Backlog backlog) {
 void Ownership::Disown(Backlog backlog) {
   context_.calls.ForgetOrders();
   context_.inflow.OnDisowned();
+  context_.associations.BeforeDisowning();
   context_.associations.awaited.clear();
   context_.associations.address_claims = {};
   for (const auto& [id, association] : std::exchange(context_.associations.all, {})) {

@@ -140,6 +140,8 @@ bool Pipe::Transmit(Record& record) {
   }
   record.header.serial = ++commons_->last_serial;
   record.header.size = record.payload.size();
+  // A peel-off writes the record anew that the program has begun.
+  if (written_ == 0 && (slot_->offset != 0 || slot_->peeked)) slot_->last_begun = record.header.serial;
   const size_t inline_size = std::min(record.payload.size(), kMaxInline);
   iovec pieces[] = {{&record.header, sizeof record.header}, {record.payload.data(), inline_size}};
   msghdr message{.msg_iov = pieces, .msg_iovlen = 2};

@@ -197,7 +197,12 @@ void Program::Reap() {
   pid_t child = 0;
   while ((child = waitpid(-1, &how, WNOHANG)) > 0) {
     if (child != first_ && heirs_.erase(child) == 0) continue;
-    if (child != first_ && IsBystander(child)) continue;
+    if (child != first_ && IsBystander(child)) {
+      // A caller is heard only after a while, and may have lost this parent by then.
+      std::ranges::copy_if(ChildrenOf(kOurThread), std::inserter(heirs_, heirs_.end()),
+                           [&](pid_t each) { return callers_.contains(each); });
+      continue;
+    }
     const int status = WIFSIGNALED(how) ? 128 + WTERMSIG(how) : WEXITSTATUS(how);
     if (child != first_ && callers_.empty()) {
       if (early_failure_ == 0) early_failure_ = status;

@@ -80,6 +80,7 @@ void Receipts::Inherit(const client::Entries& table) {
       if (!can_be_answered || !context_.forwards.Inherit(id, *read->forward)) open_.ForgetForward(id);
     }
     given.push_back(std::move(message));
+    orphaned_through_ = id;
   }
   for (client::Message& message : given) {
     const client::Association link = message.association;
@@ -243,11 +244,13 @@ void Receipts::MakeRoom() {
   room_shows_by_ = context_.now + kRoomShowsWithin;
 }
 
+// A request that has lost its first reader may get no receipt from another, as when an STP has no route for it.
 void Receipts::Tick() {
   if (orphaned_through_ == 0 || !context_.can_commit() || context_.succession.is_over()) return;
   const Id through = std::exchange(orphaned_through_, 0);
-  for (const Id id : Select([&](Id each, const Read&read) { return each <= through && IsHeld(read); })) {
-    IsTooOldToRepeat(*open_.Find(id)) ? ListUntilReceipt(id, Reason::kInDoubt) : void(orphaned_through_ = id);
+  for (const Id id : Select([&](Id each, const Read&read) { return each <= through && read.request == 0; })) {
+    const Read& read = *open_.Find(id);
+    IsHeld(read) && IsTooOldToRepeat(read) ? ListUntilReceipt(id, Reason::kInDoubt) : void(orphaned_through_ = id);
   }
 }
 

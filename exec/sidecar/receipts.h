@@ -53,6 +53,7 @@ class Receipts {
   void OnDeath(bool is_last_read_to_blame);
   void OnStateLost();
   bool HoldsAny() const;  // that a successor gets, or sets aside
+  bool has_left_reads_in_doubt() const { return last_doubt_ != kLongAgo; }
 
   // A planned restart does not wait for a read that the program has long ignored.
   void NoteStop();
@@ -81,7 +82,7 @@ class Receipts {
   OpenReads open_;
   std::vector<Id> uncopied_;
   std::vector<Id> unsure_;   // Each is in doubt unless its receipt comes before the next rest.
-  Id orphaned_through_ = 0;  // A process that has died may have had the reads up to this one.
+  Id orphaned_through_ = 0;  // A predecessor, or a process that has died, may have had the reads up to this one.
   Instant room_shows_by_ = kLongAgo;
   Instant last_doubt_ = kLongAgo;
   Instant stop_asked_at_ = kNever;

@@ -79,16 +79,10 @@ void SetAside::SaveLastCopies() {
   Save();
 }
 
-// Its event is consumed with the write, unless the program has yet to read earlier ones.
-void SetAside::SendAgain(Association& association, const client::Message& unsent, uint64_t sequence) {
+void SetAside::OnFeedFailed(Association& association, const client::Message& unsent, uint64_t sequence) {
   if (context_.succession.is_over()) return;
-  const bool is_sent =
-      association.socket && !association.is_ending() &&
-      context_.outflow.SendOwn(association, {unsent.payload, unsent.payload_protocol, unsent.stream}, unsent.unordered);
-  if (!is_sent) {
-    Add(association, unsent, Reason::kUnsent);
-    unsaved_.back().name = fmt::format("unsent-{:016x}-{}", association.up.association, sequence);
-  }
+  Add(association, unsent, Reason::kUnsent);
+  unsaved_.back().name = fmt::format("unsent-{:016x}-{}", association.up.association, sequence);
   context_.inflow.Skip(association, sequence);
 }
 

@@ -27,7 +27,8 @@ class SetAside {
   void SaveLastCopies();
   void OnLastCopyRead(const client::MessageName& name) { last_copies_read_.insert(name); }
 
-  void SendAgain(Association& association, const client::Message& unsent, uint64_t sequence);  // It was fed back.
+  // A send that the operator has fed back has failed again. The program knows nothing of it.
+  void OnFeedFailed(Association& association, const client::Message& unsent, uint64_t sequence);
 
   void OnSpooled() { spool_ = Spool::kReading; }
   Instant Turn();

@@ -64,6 +64,8 @@ struct Socket {
   std::optional<Endpoint> last_peer;
   std::pair<sctp_assoc_t, int> last_failure;  // of a connect, with its errno
 
+  uint64_t begun_before_writes = 0;  // SocketSlot::last_begun, when the writes were last collected
+
   bool plugged = false;  // the pipe is not being read
   bool awaits_room = false;
   bool awaits_feeding = false;

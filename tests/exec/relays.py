@@ -70,10 +70,10 @@ class Guest(Program):
 
 
 class UnderExec(Program):
-    def __init__(self, setting, pair, host, application, command, cold, contract):
+    def __init__(self, setting, pair, host, application, command, cold):
         options = ["--application", application, "--key-file", configuration.key_file(setting, "application")]
         options += ["--gateway", ",".join(map(str, pair.endpoints(host)))] + ["--cold-standby"] * cold
-        options += ["--aside", setting.path(f"{application}.sqlite"), "--finished-by", contract]
+        options += ["--aside", setting.path(f"{application}.sqlite"), "--finished-by", "answer"]
         name = f"{application} on {host.name}"
         super().__init__(
             name, [setting.hitless(), "exec", *options, "--", *command], setting.log(name.replace(" ", "-"))
@@ -115,8 +115,7 @@ class Relay:
         command = ["osmo-stp" if protocol == "m3ua" else "freeDiameterd", "-c", path]
         hosts = [pair.topology.application] if placement == "remote" else pair.topology.machines.values()
         cold = protocol == "diameter"  # It gives up a connect that has waited for long.
-        contract = "rest" if protocol == "m3ua" else "answer"
-        self.instances = [UnderExec(setting, pair, host, self.application, command, cold, contract) for host in hosts]
+        self.instances = [UnderExec(setting, pair, host, self.application, command, cold) for host in hosts]
         self.lost_before = {"there": set(), "back": set()}
         self.repeats_before = 0
 

@@ -84,6 +84,19 @@ def test_a_header_that_kills_is_set_aside(run, peer, port, aside):
     assert aside.payloads() == [b"deadly"]
 
 
+def test_an_unsent_message_that_is_fed_back_and_fails_again_is_set_aside_again(run, peer, port, aside):
+    """The peer's window is closed, and it then aborts."""
+    _, association = run(ECHO % ""), peer.connect(port, port)
+    peer.send(association, b"hello")
+    peer.await_messages(1)
+    sent = [bytes([number]) * 60_000 for number in range(12)]
+    lines = "".join(line(port, f"outbound-{each[0]}", each, "unsent") for each in sent)
+    aside.command("import", input=lines.replace('"peer_port": 1,', f'"peer_port": {port},'))
+    aside.command("feed", "--all")
+    peer.client.abort(association)
+    eventually(lambda: {*peer.got()[1:], *aside.payloads("unsent")} == {*sent})
+
+
 def test_an_unsent_message_that_is_fed_back_amid_a_backlog_makes_none_repeat(run, peer, port, aside):
     sent = [b"%d" % number for number in range(40)]
     idle, association = run("door = listening(); time.sleep(100)"), peer.connect(port, port)

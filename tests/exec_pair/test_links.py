@@ -166,3 +166,19 @@ def test_a_program_with_one_link_keeps_it_though_an_earlier_one_had_two(run, pee
         peer.await_messages(messages)
         program.stop()
     assert streams(peer, 4) == [[b"a 0", b"b 0"], [b"z 0"], [b"z 1"]]
+
+
+def test_a_port_that_is_drawn_by_chance_does_not_name_a_link(run, peer, port):
+    """The successor draws ports until it has that of one of the links, and connects from there for another."""
+    count = 100
+    peer.listen(port)
+    first = start(run, "a", f"links = {{number: link(number) for number in range({count})}}")
+    peer.await_messages(count)
+    first.stop()
+    ports = {up.peer_port for up in peer.of(hitless.Up) if up.association != link_of(peer, 0)}
+    draw = f"""
+while (drawn := sctp()).bind(("", 0)) or drawn.getsockname()[1] not in {ports}: drawn.close()
+drawn.connect(PEER); links = {{0: drawn}}
+"""
+    start(run, "b", draw)
+    assert [b"b 0"] in streams(peer, count + 1)

@@ -3,10 +3,11 @@
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from lab import eventually
+from lab import TIMEOUT_S, eventually
 from test_limits import pause
 
 STOPS_WITH_THE_FIRST_IN_HAND = """
@@ -56,3 +57,24 @@ def test_feed_waits_until_the_twin_has_woken_and_ended_its_program(paused, peer,
 def test_feed_takes_the_operators_word_that_the_twin_has_ended(paused, peer, aside):
     aside.command("feed", "--all", "--force")
     peer.await_last(b"first")
+
+
+def test_a_replaced_twin_stores_nothing_that_is_fed_back_from_its_reads_in_doubt(run, peer, port, aside, tmp_path):
+    text = f"""
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+held, ours = [], listening().accept()[0]
+def store():
+    signal.sigwait([signal.SIGUSR1]); open("{tmp_path}/ledger", "ab", 0).write(b"".join(held)); os._exit(0)
+threading.Thread(target=store).start()
+while message := ours.recv(100): held.append(message)
+"""
+    first = run(text)
+    peer.send(peer.connect(port), b"kept in memory")
+    eventually(lambda: "leaves those in doubt" in first.log())
+    time.sleep(0.2)  # for the commit at its rest
+    pause(first.pid)
+    run(ECHO).await_turn()
+    first.send_signal(signal.SIGCONT)
+    eventually(lambda: "loses its associations" in first.log())
+    first.send_signal(signal.SIGUSR1)
+    assert (first.wait(TIMEOUT_S), (tmp_path / "ledger").exists()) == (125, False)

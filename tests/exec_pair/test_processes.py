@@ -1,6 +1,7 @@
 """Descriptors, children and signals."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import time
@@ -9,6 +10,7 @@ from pathlib import Path
 import hitless
 import pytest
 from lab import eventually
+from test_limits import pause
 
 VFORK = r"""
 #include <arpa/inet.h>
@@ -175,6 +177,31 @@ os._exit(3)
         time.sleep(0.3)
         assert daemon.poll() is None
     peer.send(association, b"fail")
+    assert daemon.wait(30) == 3
+
+
+def test_the_failure_of_a_daemon_is_the_end_though_its_first_call_is_heard_only_after_its_parent_has_left(run):
+    daemon = run(
+        """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+first = os.getpid()
+if os.fork(): os._exit(0)
+while os.path.exists(f"/proc/{first}"): time.sleep(0.01)
+say_unfenced(f"parent {os.getpid()}"); signal.sigwait([signal.SIGUSR1])
+if child := os.fork():
+    while ") S " not in open(f"/proc/{child}/stat").read(): time.sleep(0.01)
+    os._exit(0)
+door = listening()
+say("ready"); sys.stdin.readline(); os._exit(3)
+"""
+    )
+    parent = int(daemon.await_saying("parent")[0])
+    pause(daemon.pid)
+    os.kill(parent, signal.SIGUSR1)
+    eventually(lambda: ") Z " in Path(f"/proc/{parent}/stat").read_text())
+    daemon.send_signal(signal.SIGCONT)
+    daemon.await_saying("ready")
+    daemon.tell()
     assert daemon.wait(30) == 3
 
 

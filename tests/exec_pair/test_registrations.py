@@ -2,6 +2,7 @@
 
 import struct
 import time
+from pathlib import Path
 
 import hitless
 import pytest
@@ -60,7 +61,7 @@ def start(run, port, tmp_path):
     (tmp_path / "stp.cfg").write_text(CONFIGURATION % port)
     (script := tmp_path / "stp").write_text(f"#!/bin/sh\nexec osmo-stp -c {tmp_path}/stp.cfg\n")
     script.chmod(0o755)
-    return lambda: run(script)
+    return lambda *options: run(script, *options)
 
 
 def test_the_older_of_two_routes_stays_the_older_though_its_link_is_the_younger(start, peer, port):
@@ -143,3 +144,19 @@ def test_an_asp_learns_of_a_destination_that_was_lost_while_no_program_ran(start
     start()
     assert eventually(lambda: source.got(UNAVAILABLE))[0].count(part(0x12, 11)) == 1
     assert source.got(AVAILABLE) == told
+
+
+def test_the_packaged_unit_loses_nothing_that_is_queued_for_a_pending_as_at_a_restart(start, peer, port):
+    unit = (Path(__file__).parents[2] / "packaging/osmo-stp.conf").read_text()
+    options = unit.split("/hitless-exec ")[-1].split(" -- ")[0].split()
+    program, source = start(*options), Asp(peer, port).register(1).activate()
+    target = Asp(peer, port).register(11).activate()
+    target.ask(INACTIVE, target.context)
+    source.send(DATA, source.context + part(0x0210, source.point_code, target.point_code, 5 << 24, 0))
+    source.send(0x0303, b"")  # A heartbeat's answer shows that the STP has got that far.
+    eventually(lambda: source.got(0x0306))
+    program.terminate()
+    eventually(lambda: "Serving on" in program.log() or program.poll() is not None)
+    start(*options)
+    target.activate()
+    eventually(lambda: target.got(DATA))

@@ -98,3 +98,43 @@ door.accept()
         eventually(lambda: Path(f"/proc/{program.child()}/syscall").read_text().startswith("45 "))  # recvfrom
         os.kill(program.child(), signal.SIGUSR1)
         program.await_saying("signal", count)
+
+
+# The signal comes as the call makes its first system call, which only looks at the socket.
+SIGNALLED_EARLY = r"""
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int is_armed;
+void Nothing(int number) {}
+int main(int count, char** words) {
+  struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
+  int door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
+  char text[9];
+  bind(door, (void*)&any, sizeof any), listen(door, 9);
+  int ours = accept(door, 0, 0);
+  read(ours, text, sizeof text), sigaction(SIGUSR1, &(struct sigaction){.sa_handler = Nothing}, 0);
+  is_armed = 1;
+  dprintf(1, "interrupted %d\n", CALL < 0 && errno == EINTR), pause();
+}
+long Signalling(long number, long a, long b, long c, long d, long e, long f) __asm__("syscall");
+long Signalling(long number, long a, long b, long c, long d, long e, long f) {
+  if (is_armed) is_armed = 0, raise(SIGUSR1);
+  return ((long (*)())dlsym(RTLD_NEXT, "syscall"))(number, a, b, c, d, e, f);
+}
+"""
+
+
+@pytest.mark.parametrize(
+    "call", ["read(ours, text, 9)", "accept(door, 0, 0)", "poll(&(struct pollfd){ours, POLLIN}, 1, -1)"]
+)
+def test_a_signal_that_comes_before_a_call_has_begun_to_wait_interrupts_it(run, peer, port, tmp_path, call):
+    program = run(compiled(tmp_path, SIGNALLED_EARLY, "-rdynamic", f"-DCALL={call}"))
+    peer.send(peer.connect(port), b"go")
+    assert program.await_saying("interrupted") == ["1"]

@@ -1,7 +1,7 @@
 # `hitless exec`: a library that is preloaded into the program, and a sidecar that is an application of the gateway.
 file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cc)
 set(interposers ${preload_sources})
-list(FILTER interposers INCLUDE REGEX "/(children|interpose|opens|signals|stdio|waits).cc$")
+list(FILTER interposers INCLUDE REGEX "/(children|descendants|interpose|opens|signals|stdio|waits).cc$")
 list(REMOVE_ITEM preload_sources ${interposers})
 add_library(hitless_sockets OBJECT ${preload_sources})
 add_library(hitless_preload SHARED ${interposers})

@@ -258,6 +258,9 @@ struct Commons {
   std::atomic<bool> muted;   // the associations are another's, or about to be
   std::atomic<uint32_t> at_work_used;  // no entry beyond these has been
   std::array<std::atomic<Work>, 1 << 14> at_work;
+  // A rest is the program's receipt, so only a wait that can sleep, and that a message would end, ends a thread's work.
+  std::atomic<bool> needs_proof_of_rest;
+  std::atomic<uint32_t> rests;  // counts the looks that have found the program at rest
   std::atomic<uint32_t> forks;
   std::atomic<uint32_t> waits;  // counts each time that a thread is about to sleep until the sidecar answers
   std::array<std::atomic<uint64_t>, kSlots / 64> written;
@@ -300,6 +303,23 @@ enum class Call : uint32_t {
   kExit,           // whether its status is 0, and none of its other threads is at work
   kDone,           // the serial of a message that the program has finished, as the argument
   kConfirmCloses,  // this process exits with the status 0, so it has meant its closes
+  kProcessNews,    // a ProcessNews, as the argument
+};
+
+// Any of the program's processes sends these, whether or not it has to do with the sockets.
+struct ProcessNews {
+  enum class Kind : uint32_t {
+    kForked,    // by the reporter
+    kSpawned,   // likewise, to run a program that may not load the library
+    kExecutes,  // The reporter is about to run such a program.
+    kLoaded,    // The reporter has begun a program that has the library.
+    kEnds,      // The reporter is about to exit, or has waited for this child.
+  };
+  Kind kind = Kind::kLoaded;
+  pid_t process = 0;
+  int status = 0;  // of kEnds, as waitpid gives it
+  pid_t reporter = getpid();
+  pid_t reporters_parent = getppid();
 };
 
 using Token = std::array<char, 32>;

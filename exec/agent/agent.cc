@@ -157,11 +157,15 @@ Agent::Outcome Agent::Attempt(Socket& socket, Pending& call) {
   }
 }
 
-// The goroutine that has been given a message is at work until the program asks that socket for the next.
+// The goroutine that has been given a message is at work until the program asks that socket for the next. Where a rest
+// needs proof, it must be ready to wait for that.
 Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
   const auto [flags, room, ancillary_room] = request.arguments;
-  if (socket.work) *std::exchange(socket.work, nullptr) = Work{};
   const Handle& handle = socket.handle;
+  const auto replace_work = [&](std::atomic<Work>* next) {
+    if (std::atomic<Work>* const last = std::exchange(socket.work, next)) *last = Work{};
+  };
+  if (!TheCommons().needs_proof_of_rest || !MustNotWait(handle.descriptor, flags)) replace_work(nullptr);
   const bool is_idle = handle.slot().idle;
   if (!is_idle && !handle.slot().accepting && TheCommons().backlogs[handle.index].IsEmpty(handle.cookie)) {
     return {-EAGAIN};
@@ -170,7 +174,7 @@ Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
   msghdr message{
       nullptr, 0, &piece, 1, ancillary_room_.data(), std::min<size_t>(ancillary_room, ancillary_room_.size())};
   const Result size = Receive(handle, message, flags | MSG_DONTWAIT);
-  socket.work = PassWorkOn();
+  if (IsAtWork()) replace_work(PassWorkOn());
   if (size == -EAGAIN && is_idle && !TheCommons().paused && !MustNotWait(handle.descriptor, flags)) return {-ENOTCONN};
   if (size < 0) return {size};
   return {size, std::span(room_).first(size), std::span(ancillary_room_).first(message.msg_controllen),

@@ -200,14 +200,26 @@ Result SetOption(const Handle& handle, int level, int name, const void* value, s
   return Ask(handle, {Call::kSetOption, level, name, argument}).result();
 }
 
-// The sidecar sees the last descriptor go in any case. This tells it that a call was the cause.
-Result Close(const Handle& handle) {
+void BeforeClose(const Handle& handle) {
+  const int saved = errno;
   CopyForHolders(handle);
   ++handle.slot().closers;
-  const Result result = Checked(syscall(SYS_close, handle.descriptor));
+  errno = saved;
+}
+
+// The sidecar sees the last descriptor go in any case. This tells it that a call was the cause.
+void AfterClose(const Handle& handle) {
+  const int saved = errno;
   ForgetPolled(handle.descriptor);
   NoteClose();
   Ask(handle, {Call::kClosed});
+  errno = saved;
+}
+
+Result Close(const Handle& handle) {
+  BeforeClose(handle);
+  const Result result = Checked(syscall(SYS_close, handle.descriptor));
+  AfterClose(handle);
   return result;
 }
 

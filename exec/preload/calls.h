@@ -16,6 +16,16 @@ Result Name(const Handle& handle, bool peers, sockaddr* address, socklen_t* size
 Result GetOption(const Handle& handle, int level, int name, void* value, socklen_t* size);
 Result SetOption(const Handle& handle, int level, int name, const void* value, socklen_t size);
 Result Close(const Handle& handle);
+// Around any other call that closes the descriptor. They leave errno as it is.
+void BeforeClose(const Handle& handle);
+void AfterClose(const Handle& handle);
+auto Closing(int descriptor, const auto& call) {
+  const std::optional<Handle> handle = Find(descriptor);
+  if (handle) BeforeClose(*handle);
+  const auto result = call();
+  if (handle) AfterClose(*handle);
+  return result;
+}
 void CopyAddress(const SocketAddress& from, void* to, socklen_t* size);
 void PlugIfAsked(const Handle& handle, const Reply& reply);
 
@@ -36,6 +46,9 @@ void ForgetWorkBeforeExec();
 // Before this process reads or sends, so that the sidecar will notice if it dies.
 void Join();
 void NoteClose();
+// Whether this process has made a socket, read or sent, and has not only inherited its sockets.
+void NoteUse();
+bool HasUsedSockets();
 
 // send.cc
 Result Send(const Handle& handle, const msghdr& message, int flags);

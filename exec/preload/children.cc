@@ -70,6 +70,21 @@ char* const* OursIn(char* const* whole) {
   return whole;
 }
 
+int Execute(char* const* environment, const auto& run) {
+  Report({ProcessNews::Kind::kExecutes, getpid()});
+  return WithOurEnvironment(environment, run);
+}
+
+int Spawn(decltype(&posix_spawn) spawn, pid_t* child, const char* file, const posix_spawn_file_actions_t* actions,
+          const posix_spawnattr_t* attributes, char* const* words, char* const* environment) {
+  pid_t unwanted = 0;
+  if (!child) child = &unwanted;
+  const auto run = [&](auto whole) { return spawn(child, file, actions, attributes, words, whole); };
+  const int error = WithOurEnvironment(environment, run, actions != nullptr);
+  if (error == 0) Report({ProcessNews::Kind::kSpawned, *child});
+  return error;
+}
+
 // For execl and its kin, whose words end with a null.
 int ExecuteList(decltype(&execve) execute, const char* file, const char* first, va_list rest, bool has_environment) {
   size_t count = 0;
@@ -136,17 +151,16 @@ auto WithOursSet(auto&& run) {
 extern "C" {
 
 int execve(const char* path, char* const words[], char* const environment[]) noexcept {
-  return WithOurEnvironment(environment, [&](auto whole) { return HITLESS_NEXT(execve)(path, words, whole); });
+  return Execute(environment, [&](auto whole) { return HITLESS_NEXT(execve)(path, words, whole); });
 }
 int execvpe(const char* file, char* const words[], char* const environment[]) noexcept {
-  return WithOurEnvironment(environment, [&](auto whole) { return HITLESS_NEXT(execvpe)(file, words, whole); });
+  return Execute(environment, [&](auto whole) { return HITLESS_NEXT(execvpe)(file, words, whole); });
 }
 int fexecve(int file, char* const words[], char* const environment[]) noexcept {
-  return WithOurEnvironment(environment, [&](auto whole) { return HITLESS_NEXT(fexecve)(file, words, whole); });
+  return Execute(environment, [&](auto whole) { return HITLESS_NEXT(fexecve)(file, words, whole); });
 }
 int execveat(int folder, const char* path, char* const words[], char* const environment[], int flags) noexcept {
-  return WithOurEnvironment(environment,
-                            [&](auto whole) { return HITLESS_NEXT(execveat)(folder, path, words, whole, flags); });
+  return Execute(environment, [&](auto whole) { return HITLESS_NEXT(execveat)(folder, path, words, whole, flags); });
 }
 int execv(const char* path, char* const words[]) noexcept { return execve(path, words, environ); }
 int execvp(const char* file, char* const words[]) noexcept { return execvpe(file, words, environ); }
@@ -175,17 +189,11 @@ int execlp(const char* file, const char* first, ...) noexcept {
 
 int posix_spawn(pid_t* child, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const words[], char* const environment[]) {
-  const auto run = [&](auto whole) {
-    return HITLESS_NEXT(posix_spawn)(child, path, actions, attributes, words, whole);
-  };
-  return WithOurEnvironment(environment, run, actions != nullptr);
+  return Spawn(HITLESS_NEXT(posix_spawn), child, path, actions, attributes, words, environment);
 }
 int posix_spawnp(pid_t* child, const char* file, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const words[], char* const environment[]) {
-  const auto run = [&](auto whole) {
-    return HITLESS_NEXT(posix_spawnp)(child, file, actions, attributes, words, whole);
-  };
-  return WithOurEnvironment(environment, run, actions != nullptr);
+  return Spawn(HITLESS_NEXT(posix_spawnp), child, file, actions, attributes, words, environment);
 }
 
 int system(const char* command) { return WithOurShell(command, HITLESS_NEXT(system)); }

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "preload/calls.h"
+#include "preload/epolls.h"
 #include "preload/holds.h"
 #include "preload/jumps.h"
 #include "preload/polls.h"
@@ -19,6 +20,7 @@ constexpr size_t kMaxDescriptors = 1 << 20;  // fs.nr_open
 
 // For each descriptor its slot, plus one. The program can close one behind our back, so Find checks the cookie.
 std::array<std::atomic<uint32_t>, kMaxDescriptors> slot_of;
+std::atomic<int> highest_descriptor = -1;
 std::atomic<Commons*> commons;
 
 struct Sidecar {
@@ -68,6 +70,13 @@ Result Attach() {
 }
 
 bool IsListed(int descriptor) { return static_cast<size_t>(descriptor) < kMaxDescriptors; }
+
+void List(int descriptor, uint32_t index) {
+  for (int highest = highest_descriptor;
+       highest < descriptor && !highest_descriptor.compare_exchange_weak(highest, descriptor);) {
+  }
+  slot_of[descriptor] = index + 1;
+}
 
 Result Knock(const sockaddr_un& address, socklen_t size, Owned& connection) {
   connection = Owned();
@@ -176,16 +185,19 @@ bool HasOnlyErrorLeft(int descriptor) {
 }
 
 bool HasSocket(bool inheritable) {
-  for (int descriptor = 0; commons && IsListed(descriptor); ++descriptor) {
+  for (int descriptor = 0; descriptor <= highest_descriptor; ++descriptor) {
     if (Find(descriptor) && (!inheritable || (syscall(SYS_fcntl, descriptor, F_GETFD) & FD_CLOEXEC) == 0)) return true;
   }
   return false;
 }
 
+int HighestDescriptor() { return highest_descriptor; }
+
 // A child of vfork shares our memory but not our descriptors, so an entry is only ever replaced, and never cleared.
 void NoteCopy(int from, int to) {
   ForgetPolled(to);
-  if (IsListed(from) && IsListed(to) && slot_of[from] != 0) slot_of[to] = slot_of[from].load();
+  ForgetEpoll(to);
+  if (IsListed(from) && IsListed(to) && slot_of[from] != 0) List(to, slot_of[from] - 1);
 }
 
 void NoteIfOurs(int descriptor) {
@@ -193,7 +205,7 @@ void NoteIfOurs(int descriptor) {
   if (!alike || !IsListed(descriptor) || !HasSidecar() || Attach() != 0) return;
   const auto cookie = OptionOf<uint64_t>(descriptor, SO_COOKIE);
   for (uint32_t index = 0; index < TheCommons().sockets_used; ++index) {
-    if (TheCommons().sockets[index].cookie == cookie) slot_of[descriptor] = index + 1;
+    if (TheCommons().sockets[index].cookie == cookie) List(descriptor, index);
   }
 }
 
@@ -239,9 +251,17 @@ Result TakeSocket(Answer answer, int flags) {
   while (!ready.is_open() && handle.slot().cookie == handle.cookie && !handle.IsHungUp()) ready.Await({0, 10'000'000});
   if ((flags & SOCK_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);
-  slot_of[descriptor] = answer.reply.value + 1;
+  List(descriptor, answer.reply.value);
+  NoteUse();
   ForgetPolled(descriptor);
   return descriptor;
+}
+
+void Report(const ProcessNews& news) {
+  if (!HasSidecar()) return;
+  const int saved = errno;
+  Ask({}, {.call = Call::kProcessNews, .argument = std::as_bytes(std::span(&news, 1)), .is_news = true});
+  errno = saved;
 }
 
 void Complain(const char* sentence) {

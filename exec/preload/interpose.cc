@@ -91,10 +91,19 @@ int Copied(int from, int to) {
   return to;
 }
 
-// For the descriptor that dup2 is about to close.
-int Vacated(int from, int to) {
-  if (const std::optional<Handle> handle = from != to ? Find(to) : std::nullopt) CopyForHolders(*handle);
-  return to;
+// The JDK closes a socket by putting another file in its place.
+int Replace(int from, int to, const auto& copy) {
+  return Closing(from != to ? to : -1, [&] { return Copied(from, copy()); });
+}
+
+// A child that is about to run another program closes thousands of inherited sockets so, and must not wait for each.
+// If it did have the last descriptor of one, the sidecar sees that go.
+void CloseOurs(unsigned first, unsigned last) {
+  const int saved = errno;
+  for (int64_t each = first; HasUsedSockets() && each <= std::min<int64_t>(last, HighestDescriptor()); ++each) {
+    if (const std::optional<Handle> handle = Find(static_cast<int>(each))) Close(*handle);
+  }
+  errno = saved;
 }
 
 int Control(decltype(&fcntl) next, int descriptor, int command, va_list arguments) {
@@ -269,9 +278,20 @@ ssize_t splice(int from, off64_t* from_offset, int to, off64_t* to_offset, size_
 }
 
 int dup(int from) noexcept { return Copied(from, HITLESS_NEXT(dup)(from)); }
-int dup2(int from, int to) noexcept { return Copied(from, HITLESS_NEXT(dup2)(from, Vacated(from, to))); }
+int dup2(int from, int to) noexcept {
+  return Replace(from, to, [&] { return HITLESS_NEXT(dup2)(from, to); });
+}
 int dup3(int from, int to, int flags) noexcept {
-  return Copied(from, HITLESS_NEXT(dup3)(from, Vacated(from, to), flags));
+  return Replace(from, to, [&] { return HITLESS_NEXT(dup3)(from, to, flags); });
+}
+// With either flag, the process keeps its descriptors for now.
+int close_range(unsigned first, unsigned last, int flags) noexcept {
+  if (flags == 0) CloseOurs(first, last);
+  return HITLESS_NEXT(close_range)(first, last, flags);
+}
+void closefrom(int first) noexcept {
+  CloseOurs(std::max(first, 0), UINT_MAX);
+  HITLESS_NEXT(closefrom)(first);
 }
 
 int fcntl(int fd, int command, ...) {

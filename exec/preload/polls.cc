@@ -102,7 +102,8 @@ class Selection {
 
 }  // namespace
 
-int PollMany(pollfd* watches, nfds_t count, int timeout_ms, CallStart call) {
+int PollMany(pollfd* watches, nfds_t count, int timeout_ms) {
+  const CallStart call;
   using Clock = std::chrono::steady_clock;
   if (count >= kFewest && watches && HasCommons()) {
     const int saved = errno;

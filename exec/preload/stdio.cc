@@ -1,13 +1,14 @@
 // libc's stdio makes its writes by itself, so each would stop in the seccomp filter. This library stands in front of
 // the functions by which programs log to `stderr`. Whatever it leaves to libc is fenced all the same.
+// It closes descriptors by itself, too.
 #include <stdio_ext.h>
 
 #include <cstdarg>
 #include <cstdio>
 #include <cwchar>
 
+#include "preload/calls.h"
 #include "preload/effects.h"
-#include "preload/libc.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier): what _FORTIFY_SOURCE calls
 extern "C" int __vsnprintf_chk(char* text, size_t size, int flag, size_t room, const char* format, va_list arguments);
@@ -16,6 +17,14 @@ extern "C" int __vfprintf_chk(FILE* stream, int flag, const char* format, va_lis
 namespace {
 
 using namespace hitless::exec;
+
+// A stream in memory has none.
+int DescriptorOf(FILE* stream) {
+  const int saved = errno;
+  const int descriptor = stream ? fileno(stream) : -1;
+  errno = saved;
+  return descriptor;
+}
 
 // libc gives an unbuffered stream a buffer of one byte at its first use.
 bool WritesAtOnce(FILE* stream) { return stream == stderr && __fbufsize(stream) == 1 && fwide(stream, 0) < 0; }
@@ -44,6 +53,16 @@ bool Post(FILE* stream, const void* text, size_t size) {
 
 #pragma GCC visibility push(default)
 extern "C" {
+
+int fclose(FILE* stream) {
+  return Closing(DescriptorOf(stream), [&] { return HITLESS_NEXT(fclose)(stream); });
+}
+FILE* freopen(const char* path, const char* mode, FILE* stream) {
+  return Closing(DescriptorOf(stream), [&] { return HITLESS_NEXT(freopen)(path, mode, stream); });
+}
+FILE* freopen64(const char* path, const char* mode, FILE* stream) {
+  return Closing(DescriptorOf(stream), [&] { return HITLESS_NEXT(freopen64)(path, mode, stream); });
+}
 
 int fputs(const char* text, FILE* stream) {
   return stream == stderr && Post(stream, text, strlen(text)) ? 1 : HITLESS_NEXT(fputs)(text, stream);

@@ -1,5 +1,7 @@
 // Tells the sidecar what it cannot see from outside: which threads are in the middle of a message, which messages the
 // program says that it has finished, and whether a process ends in good order.
+#include <sys/wait.h>
+
 #include <csignal>
 #include <cstdlib>
 
@@ -12,11 +14,13 @@ thread_local std::atomic<Work>* work_entry = nullptr;
 thread_local pid_t working_thread = 0;
 thread_local uint64_t last_read = 0;
 std::atomic<pid_t> joined = 0;  // A child of vfork shares this with its parent.
+std::atomic<pid_t> user_of_sockets = 0;
 std::atomic<bool> has_closed = false;
 
 std::span<std::atomic<Work>> EntriesUsed() { return std::span(TheCommons().at_work).first(TheCommons().at_work_used); }
 
 void NoteExit(int status) {
+  Report({ProcessNews::Kind::kEnds, getpid(), W_EXITCODE(status & UINT8_MAX, 0)});
   if (status == 0 && has_closed) Ask({}, {Call::kConfirmCloses});
   if (joined != getpid()) return;
   joined = 0;
@@ -53,11 +57,13 @@ void SayDone(uint64_t serial) {
 
 void Join() {
   if (joined != 0) return;
-  joined = getpid();
+  user_of_sockets = joined = getpid();
   Ask({}, {.call = Call::kJoin, .is_news = true});
 }
 
 void NoteClose() { has_closed = true; }
+void NoteUse() { user_of_sockets = getpid(); }
+bool HasUsedSockets() { return user_of_sockets == getpid(); }
 
 void BeginWork() {
   if (work_entry) return work_entry->store({working_thread});

@@ -9,7 +9,7 @@ enum class Activity {
   kSomeAtWork,  // All sleep, and some of them are at work.
   kAllAtWork,   // All sleep and are at work, so nobody could take more input.
   kRunning,     // Or stopped, or waiting for a core or a disk.
-  kDying,       // A process that has read or sent is on its way out, and has not said so.
+  kDying,       // A process that may hold a message is on its way out, and has not said so.
 };
 
 // How the decisions see the program.

@@ -86,6 +86,11 @@ void Calls::OnVisit(Visit visit) {
   if (!socket || socket->slot.cookie != request.cookie) return visit.caller.Finish(EBADF);
   if (socket->is_close_put_off && request.call != Call::kClosed) return visit.caller.Finish(EBADF);
   if (request.call != Call::kRoom) socket->last_caller = visit.process;
+  if (request.call != Call::kClosed) {
+    socket->user = visit.process;
+  } else if (socket->user == visit.process) {
+    socket->user = 0;
+  }
   OnSocketCall(*socket, visit);
 }
 

@@ -18,6 +18,7 @@
 #include "sidecar/retainer.h"
 #include "sidecar/set_aside.h"
 #include "sidecar/settings.h"
+#include "sidecar/sip_links.h"
 #include "sidecar/socket_table.h"
 #include "sidecar/succession.h"
 #include "sidecar/threads.h"
@@ -53,6 +54,7 @@ struct Context {
   AssociationTable associations{commons};
   Succession succession;
   Forwards forwards;
+  SipLinks sip_links;
   Waiters waiters{[this] { commits.OnStir(); }};
   std::optional<Uplink> uplink;  // until it has left
 

@@ -85,7 +85,7 @@ Door::~Door() {
   for (auto& [number, silent] : silent_) CloseWithoutWaiting(std::move(silent.connection));
 }
 
-void Door::OnKnock(int listener) {
+bool Door::OnKnock(int listener) {
   errno = 0;
   Descriptor connection = Accept(listener);
   if (!connection && errno == EMFILE) {
@@ -95,9 +95,15 @@ void Door::OnKnock(int listener) {
                                      : CloseWithoutWaiting(std::move(unlucky));
     spare_ = Spare();
   }
-  if (!connection) return;
+  if (!connection) return false;
   const pid_t process = WhoIs(connection).pid;
   Admit(std::move(connection), process);
+  return true;
+}
+
+// Strangers can knock without end at the abstract address, so that is left to the poller.
+void Door::HearAll() {
+  for (int left = SOMAXCONN; left > 0 && private_name_ && OnKnock(private_listener_.get());) --left;
 }
 
 void Door::Admit(Descriptor connection, pid_t process) {

@@ -20,7 +20,8 @@ class Door {
   bool is_open() const { return static_cast<bool>(listener_); }
   std::map<std::string, std::string> environment() const;  // by which the library finds it
 
-  void OnKnock(int listener);
+  bool OnKnock(int listener);                        // Returns whether anybody had.
+  void HearAll();                                    // who have knocked so far
   void Admit(Descriptor connection, pid_t process);  // also for one that the fence has made
   void OnRequest(int connection);
 

@@ -157,6 +157,7 @@ class Supervisor : private OpenWork {
       Steer(library);
       if (Now() >= publish_at_) PublishCounters();
       for (const epoll_event& event : poller_.Wait(due)) Dispatch(event);
+      NoteDeadDescendants();
     }
     fence_.Finish();
     PublishCounters();
@@ -180,7 +181,25 @@ class Supervisor : private OpenWork {
     stack_->commits().AssumeUnseenEffects();
   }
 
+  // The numbers of a process in another PID namespace mean nothing here.
+  void OnProcessNews(const Visit& visit) {
+    ProcessNews news;
+    std::memcpy(&news, visit.argument.data(), std::min(visit.argument.size(), sizeof news));
+    if (news.reporter != visit.process) return;
+    descendants_.OnNews(Now(), news);
+    threads_.NoteProcess(news.process);
+    if (news.kind == ProcessNews::Kind::kLoaded) stack_->OnProgramReplaced(news.process);
+  }
+
+  void NoteDeadDescendants() {
+    if (descendants_.awaits_word()) door_.HearAll();
+    if (descendants_.TakeDeath(Now()) && stack_->counters().messages_read != 0) stack_->commits().OnProcessDied();
+  }
+
   void OnVisit(Visit visit) {
+    stack_->commits().OnStir();
+    if (visit.request.call == Call::kProcessNews) return OnProcessNews(visit);
+    if (visit.request.call == Call::kJoin) descendants_.OnJoined(Now(), visit.process);
     program_.NoteCaller(visit.process);
     if (visit.request.call != Call::kSocket) return stack_->OnVisit(std::move(visit));
     NoteOrphans();
@@ -281,14 +300,17 @@ class Supervisor : private OpenWork {
       case Poller::Source::kPipe:
         return stack_->OnPipe(number, event.events);
       case Poller::Source::kDoor:
-        return door_.OnKnock(static_cast<int>(number));
+        return void(door_.OnKnock(static_cast<int>(number)));
       case Poller::Source::kCaller:
         return door_.OnRequest(static_cast<int>(number));
       case Poller::Source::kFence:
         return fence_.OnCalls();
       case Poller::Source::kProcess:
         return stack_->OnProcessDied(static_cast<pid_t>(number));
+      case Poller::Source::kDescendant:
+        return descendants_.OnEnded(Now(), static_cast<pid_t>(number));
       case Poller::Source::kSignals:
+        door_.HearAll();  // A process that has ended may have left news.
         if (program_.OnSignals()) Stop();
         if (program_.has_ended()) OnEnded(Parted::kDied);
     }
@@ -307,7 +329,8 @@ class Supervisor : private OpenWork {
   int commons_file_;
   Door door_{poller_, [this](Visit visit) { OnVisit(std::move(visit)); }};
   Fence fence_{poller_, *this, commons_.fence, commons_file_, std::bind_front(&Door::Admit, &door_)};
-  Threads threads_{commons_, poller_};
+  Descendants descendants_{poller_, commons_.needs_proof_of_rest, std::bind_front(&Program::IsCaller, &program_)};
+  Threads threads_{commons_, poller_, descendants_};
   bool sees_effects_ = true;
   std::optional<Stack> stack_;
   bool orphaned_ = false;
@@ -335,6 +358,7 @@ int Run(Settings settings) {
     commons = mmap(nullptr, sizeof(Commons), PROT_READ | PROT_WRITE, MAP_SHARED, commons_file.get(), 0);
   }
   if (commons == MAP_FAILED) return Fail(fmt::format("Cannot start: {}.", strerror(errno)));
+  static_cast<Commons*>(commons)->needs_proof_of_rest = settings.contract.finished_by == Contract::FinishedBy::kRest;
   const DeathWatch death_watch(static_cast<Commons*>(commons)->fence, commons_name);
   Program program;
   Poller poller;

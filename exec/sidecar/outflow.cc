@@ -176,6 +176,7 @@ void Outflow::Queue(Association& association, Write write) {
     context_.commits.OnWritten();
   }
   context_.receipts.OnWritten(association, write);
+  if (association.inherited) context_.sip_links.OnWritten(write.payload);
   association.is_signaling =
       protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone || IsSignaling(identifier);
   if (IsOpaqueTraffic(protocol, write.payload)) NotePart(association);

@@ -12,7 +12,7 @@ namespace hitless::exec {
 // One epoll for the whole sidecar. Each descriptor is known by its source and a number.
 class Poller {
  public:
-  enum class Source : uint32_t { kGateway, kSignals, kDoor, kCaller, kPipe, kFence, kProcess };
+  enum class Source : uint32_t { kGateway, kSignals, kDoor, kCaller, kPipe, kFence, kProcess, kDescendant };
 
   static Source SourceOf(const epoll_event& event) { return static_cast<Source>(event.data.u64 >> 32); }
   static uint32_t NumberOf(const epoll_event& event) { return static_cast<uint32_t>(event.data.u64); }

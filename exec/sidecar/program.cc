@@ -54,12 +54,10 @@ bool AnyDescendant(const std::filesystem::path& thread, const auto& test) {
   return false;
 }
 
-// proc(5): the last field is the exit code, as waitpid would give it. A parent passes its child's on as a shell does.
+// A parent passes its child's status on as a shell does.
 bool IsBeingKilled(pid_t process) {
-  std::string stat;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), stat);
-  return stat.ends_with(fmt::format(" {}", SIGKILL)) ||
-         stat.ends_with(fmt::format(" {}", W_EXITCODE(128 + SIGKILL, 0)));
+  const int status = Program::StatusOfZombie(process).value_or(0);
+  return status == SIGKILL || status == W_EXITCODE(128 + SIGKILL, 0);
 }
 
 uint64_t CountOomKills() {
@@ -175,6 +173,13 @@ bool Program::WasKilled() const {
 }
 
 bool Program::HasEnded(pid_t process) { return StatusOf(fmt::format("/proc/{}", process)).exiting; }
+
+// proc(5): it is the last field.
+std::optional<int> Program::StatusOfZombie(pid_t process) {
+  std::string stat;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), stat);
+  return stat.empty() ? std::nullopt : std::optional(std::stoi(stat.substr(stat.rfind(' '))));
+}
 
 void Program::NoteCaller(pid_t process) {
   if (!ended_) early_failure_ = 0;

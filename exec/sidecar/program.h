@@ -3,6 +3,7 @@
 #include <csignal>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -39,7 +40,10 @@ class Program {
   // By a SIGKILL, and not for want of memory. False if that can no longer be told.
   bool WasKilled() const;
 
-  static bool HasEnded(pid_t process);  // or has begun to
+  static bool HasEnded(pid_t process);                      // or has begun to
+  static std::optional<int> StatusOfZombie(pid_t process);  // as waitpid would give it, unless it has been reaped
+
+  bool IsCaller(pid_t process) const { return callers_.contains(process); }  // or the ancestor of one
 
   bool has_ended() const { return ended_; }
   bool has_started() const { return started_; }

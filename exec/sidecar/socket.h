@@ -75,6 +75,7 @@ struct Socket {
   Instant dropped_at = kNever;
   bool was_dying = false;  // the program, at the last look. It has the whole of its grace after that.
   pid_t last_caller = 0;
+  pid_t user = 0;                 // the last caller that has a descriptor of it, as far as we know
   bool is_close_put_off = false;  // see Closes
   bool was_closed_empty = false;  // so what has come since that call is no reason to abort
   bool went_with_all = false;     // the program had no socket left then

@@ -36,7 +36,7 @@ Socket* SocketTable::Add(Visit& visit, int family, Style style, const Options& o
   Pipe pipe(commons_, index, visit.caller.GiveAndKeep({.value = static_cast<int>(index)}, answer));
   sockets_[index].reset(new Socket{index, commons_.sockets[index], std::move(pipe), family, style, options});
   Socket& socket = *sockets_[index];
-  socket.last_caller = visit.process;
+  socket.last_caller = socket.user = visit.process;
   socket.plugged = plugged;
   socket.slot.idle = true;
   socket.Publish();

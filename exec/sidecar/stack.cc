@@ -49,6 +49,16 @@ void Stack::OnProcessDied(pid_t process) {
   AtPresent().commits.OnProcessDied();
 }
 
+// A socket that this process was the last to use, and that has gone though the process lives, was closed on exec.
+void Stack::OnProgramReplaced(pid_t process) {
+  for (Socket& socket : AtPresent().sockets.all()) {
+    if (socket.user != process) continue;
+    socket.user = 0;
+    const bool has_gone = socket.slot.closers == 0 && !socket.is_close_put_off && socket.pipe.IsHungUp();
+    if (has_gone && !context_.succession.is_over()) context_.calls.Close(socket);
+  }
+}
+
 void Stack::OnGateway() {
   if (!AtPresent().uplink || !context_.uplink->client().Receive(events_, 0s)) return;
   for (client::Event& event : events_) {

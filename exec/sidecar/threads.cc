@@ -1,10 +1,11 @@
 #include "sidecar/threads.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <csignal>
 #include <filesystem>
-#include <fstream>
 
 #include "fence/effects.h"
 #include "sidecar/program.h"
@@ -13,7 +14,8 @@ namespace hitless::exec {
 namespace {
 
 // A process that starts another by a way that the library does not see is found by the next list, which is made at
-// least this long after the last, and seldom enough to take a hundredth of our time.
+// least this long after the last, and seldom enough to take a hundredth of our time. A rest that needs proof does not
+// wait for that.
 constexpr Duration kListEvery = 200ms;
 constexpr size_t kManyThreads = 16;  // A look at so many takes longer than the wait for the next.
 constexpr unsigned long kExiting = 0x4, kSignaled = 0x400;  // PF_EXITING, PF_SIGNALED
@@ -41,6 +43,23 @@ Stat ReadStat(const Descriptor& file) {
   return stat;
 }
 
+Descriptor OpenFileOf(pid_t process, pid_t thread, std::string_view name) {
+  return Descriptor(open(fmt::format("/proc/{}/task/{}/{}", process, thread, name).c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+std::vector<pid_t> ReadChildren(const Descriptor& file) {
+  std::string text;
+  std::array<char, 4096> part;
+  for (ssize_t size = 0; (size = pread(file.get(), part.data(), part.size(), std::ssize(text))) > 0;) {
+    text.append(part.data(), size);
+  }
+  std::vector<pid_t> children;
+  for (const absl::string_view word : absl::StrSplit(text, ' ')) {
+    if (pid_t child = 0; absl::SimpleAtoi(word, &child)) children.push_back(child);
+  }
+  return children;
+}
+
 std::vector<pid_t> ThreadsOf(pid_t process) {
   std::vector<pid_t> threads;
   std::error_code error;
@@ -65,8 +84,12 @@ bool Threads::Join(pid_t process) {
   if (!end) return errno != ESRCH;
   poller_.Watch(end.get(), Poller::Source::kProcess, process);
   members_.emplace(process, std::move(end));
-  if (!processes_.contains(process)) list_due_ = kLongAgo;
+  NoteProcess(process);
   return true;
+}
+
+void Threads::NoteProcess(pid_t process) {
+  if (!processes_.contains(process)) list_due_ = kLongAgo;
 }
 
 void Threads::Leave(pid_t process) {
@@ -85,8 +108,7 @@ void Threads::ListProcesses() {
     const pid_t parent = parents.back();
     parents.pop_back();
     for (const pid_t thread : ThreadsOf(parent)) {
-      std::ifstream children(fmt::format("/proc/{}/task/{}/children", parent, thread));
-      for (pid_t child = 0; children >> child;) {
+      for (const pid_t child : ReadChildren(OpenFileOf(parent, thread, "children"))) {
         const bool is_stranger = InheritedChildren().contains(child);
         if (!is_stranger && processes_.emplace(child, 0).second) parents.push_back(child);
       }
@@ -102,12 +124,24 @@ void Threads::ListThreads() {
     const std::vector<pid_t> threads = ThreadsOf(entry.first);
     for (const pid_t thread : threads) {
       if (threads_.insert(known.extract(thread)).inserted) continue;
-      const std::string path = fmt::format("/proc/{}/task/{}/stat", entry.first, thread);
-      threads_.emplace(thread, Thread{entry.first, Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC))});
+      Descriptor children = commons_.needs_proof_of_rest ? OpenFileOf(entry.first, thread, "children") : Descriptor();
+      threads_.emplace(thread, Thread{entry.first, OpenFileOf(entry.first, thread, "stat"), std::move(children)});
     }
     processes_[entry.first] = threads.size();
     return threads.empty();
   });
+}
+
+// An orphan becomes a child of ours.
+bool Threads::HasUnlistedChild() const {
+  static const Descriptor own_children = OpenFileOf(getpid(), getpid(), "children");
+  const auto has_one = [&](const Descriptor& children) {
+    return std::ranges::any_of(ReadChildren(children), [&](pid_t child) {
+      return !processes_.contains(child) && !InheritedChildren().contains(child);
+    });
+  };
+  return std::ranges::any_of(threads_, [&](const auto& each) { return has_one(each.second.children); }) ||
+         has_one(own_children);
 }
 
 int64_t Threads::CpuTime() const {
@@ -122,6 +156,7 @@ int64_t Threads::CpuTime() const {
 
 // A thread may wake one that has been looked at already, and then sleep. That shows in its process's CPU time.
 Activity Threads::Look() {
+  if (descendants_.forbids_rest()) return Activity::kDying;
   if (Now() >= list_due_ || forks_seen_ != commons_.forks) ListProcesses();
   const bool is_alone = threads_.size() <= 1;
   const int64_t time_before = is_alone ? 0 : CpuTime();
@@ -144,10 +179,15 @@ Activity Threads::Look() {
     if (stat.state != 'S' || (stat.flags & kExiting) != 0) return Activity::kRunning;
     ++alive;
   }
+  if (commons_.needs_proof_of_rest && HasUnlistedChild()) {
+    list_due_ = kLongAgo;
+    return Activity::kRunning;
+  }
   if ((!is_alone && CpuTime() != time_before) || forks_seen_ != commons_.forks) return Activity::kRunning;
   // A thread that sleeps may be waiting for us. It says so before it sleeps, so we look at that last.
   if (const uint32_t waits = commons_.waits; std::exchange(waits_seen_, waits) != waits) return Activity::kRunning;
   const size_t at_work = std::ranges::count_if(std::span(commons_.at_work).first(commons_.at_work_used), IsAtWork);
+  if (at_work == 0) ++commons_.rests;
   return at_work == 0 ? Activity::kAtRest : at_work < alive ? Activity::kSomeAtWork : Activity::kAllAtWork;
 }
 

@@ -54,6 +54,10 @@ WAITER = r"""
 #include <sys/epoll.h>
 #include <unistd.h>
 int __ppoll_chk(struct pollfd*, nfds_t, const struct timespec*, const sigset_t*, size_t);
+int Watching(int descriptor) {
+  int epoll = epoll_create(1);
+  return epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &(struct epoll_event){EPOLLIN}), epoll;
+}
 int main(int count, char** words) {
   struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
   int door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
@@ -139,7 +143,7 @@ time.sleep(100)
 
 @pytest.mark.parametrize(
     "wait",
-    ["__ppoll_chk(&watch, 1, 0, 0, sizeof watch)", "epoll_pwait2(epoll_create(1), &event, 1, 0, 0)"],
+    ["__ppoll_chk(&watch, 1, 0, 0, sizeof watch)", "epoll_pwait2(Watching(watch.fd), &event, 1, 0, 0)"],
     ids=lambda wait: wait.partition("(")[0],
 )
 def test_a_program_that_waits_again_has_finished(run, peer, port, tmp_path, wait):

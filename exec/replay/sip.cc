@@ -1,0 +1,63 @@
+#include "replay/sip.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+namespace hitless::exec {
+namespace {
+
+constexpr absl::string_view kSipLineEnd = "\r\n";
+
+std::pair<absl::string_view, absl::string_view> NameAndValue(absl::string_view text, char between) {
+  const std::pair<absl::string_view, absl::string_view> parts = absl::StrSplit(text, absl::MaxSplits(between, 1));
+  return {absl::StripAsciiWhitespace(parts.first), absl::StripAsciiWhitespace(parts.second)};
+}
+
+// RFC 3261, 7.3.1: a line that begins with a blank continues the one before it.
+size_t SizeOfField(absl::string_view fields) {
+  size_t end = fields.find(kSipLineEnd);
+  while (end != absl::string_view::npos && fields.substr(end + kSipLineEnd.size(), 1).find_first_of(" \t") == 0) {
+    end = fields.find(kSipLineEnd, end + kSipLineEnd.size());
+  }
+  return std::min(end, fields.size());
+}
+
+}  // namespace
+
+// Every start line begins with a letter, which spares most other messages the search.
+SipMessage::SipMessage(ByteView message) : text_(reinterpret_cast<const char*>(message.data()), message.size()) {
+  if (!text_.empty() && absl::ascii_isalpha(text_.front())) start_line_ = text_.substr(0, text_.find(kSipLineEnd));
+}
+
+bool SipMessage::is_request() const { return absl::EndsWith(start_line_, "SIP/2.0"); }
+bool SipMessage::is_response() const { return absl::StartsWith(start_line_, "SIP/2.0 "); }
+
+absl::string_view SipMessage::Field(absl::string_view name, absl::string_view compact) const {
+  for (size_t end = start_line_.size(); end < text_.size();) {
+    const absl::string_view rest = text_.substr(std::min(end + kSipLineEnd.size(), text_.size()));
+    if (absl::StartsWith(rest, kSipLineEnd)) break;
+    const absl::string_view field = rest.substr(0, SizeOfField(rest));
+    const auto [given, value] = NameAndValue(field, ':');
+    if (absl::EqualsIgnoreCase(given, name) || (!compact.empty() && absl::EqualsIgnoreCase(given, compact)))
+      return value;
+    end += kSipLineEnd.size() + field.size();
+  }
+  return {};
+}
+
+SipMessage::Parameter SipMessage::OfTopVia(absl::string_view name) const {
+  const absl::string_view vias = Field("via", "v"), via = vias.substr(0, vias.find(','));
+  const size_t first = via.find(';');
+  if (first == absl::string_view::npos) return {};
+  for (const absl::string_view parameter : absl::StrSplit(via.substr(first + 1), ';')) {
+    const auto [given, value] = NameAndValue(parameter, '=');
+    if (absl::EqualsIgnoreCase(given, name))
+      return {value, static_cast<size_t>(parameter.data() - text_.data()) - 1, parameter.size() + 1};
+  }
+  return {};
+}
+
+std::string SipMessage::Branch() const { return absl::AsciiStrToLower(OfTopVia("branch").value); }
+
+}  // namespace hitless::exec

@@ -1,0 +1,117 @@
+"""Under `rest` a message is finished only when nothing of the program can still have it in hand."""
+
+import time
+
+import pytest
+from lab import BY_REST
+from test_commits import ECHO
+from test_processes import compiled
+
+WAITS = """
+store, sink = os.pipe()
+def epoll(*watched, events=select.EPOLLIN):
+    made = select.epoll()
+    for each in watched: made.register(each, events)
+    return made
+def poll(*watched):
+    made = select.poll()
+    for each in watched: made.register(each, select.POLLIN | select.POLLOUT * (each == sink))
+    return made
+ours = listening().accept()[0]
+ours.recv(100); ours.send(b"read")
+%s
+os.read(store, 1)
+"""
+NO_RESTS = {
+    "select without a time": "select.select([ours], [], [], 0)",
+    "poll without a time": "poll(ours).poll(0)",
+    "epoll without a time": "epoll(ours).poll(0)",
+    "select that finds the store ready": "select.select([ours], [sink], [])",
+    "poll that finds the store ready": "poll(ours, sink).poll()",
+    "epoll that finds the store ready": "both = epoll(ours); both.register(sink, select.EPOLLOUT); both.poll()",
+    "epoll of the store": "epoll(store).poll()",
+    "epoll that has been given the number of another": "epoll(ours).close(); epoll(store).poll()",
+    "epoll that the socket has left": "both = epoll(ours, store); both.unregister(ours); both.poll()",
+    "epoll for no input": "both = epoll(ours, store); both.modify(ours, 0); both.poll()",
+}
+RESTS = {
+    "select": "select.select([ours], [], [])",
+    "poll with a time": "while True: poll(ours).poll(5)",
+    "epoll": "epoll(store, ours).poll()",
+    "epoll that another socket has left": "all = epoll(other := sctp(), store, ours); other.close(); all.poll()",
+    "copy of an epoll": "first = epoll(ours); select.epoll.fromfd(os.dup(first.fileno())).poll()",
+    "helper that succeeds": "os.system('false; true'); ours.recv(1)",
+    "helper without the library": "import subprocess; subprocess.run('/bin/true', env={}); ours.recv(1)",
+    "child that succeeds": "signal.signal(signal.SIGCHLD, signal.SIG_IGN); os.fork() or os._exit(0); ours.recv(1)",
+}
+HELPERS = {
+    "fork": "os.fork() or os.kill(os.getpid(), signal.SIGKILL)",
+    "fork, and a failure": "os.fork() or os._exit(1)",
+    "spawn": "os.posix_spawn('/bin/sh', ['sh', '-c', 'kill -9 $$'], os.environ)",
+    "spawn without the library": "os.posix_spawn('/bin/sh', ['sh', '-c', 'kill -9 $$'], {})",
+    "vfork, and a failure": "import subprocess; subprocess.Popen('/bin/false')",
+    "grandchild": """os.system("sh -c 'kill -9 $$'; true")""",
+}
+UNSEEN_CHILD = r"""
+#include <arpa/inet.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
+  int door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
+  char text[9];
+  bind(door, (void*)&any, sizeof any), listen(door, 9);
+  int ours = accept(door, 0, 0);
+  while (read(ours, text, sizeof text) > 0) {
+    if (text[0] == 's' && syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0) for (;;) {}
+    write(ours, text, 1);
+  }
+}
+"""
+
+
+def start_with_one_read(run, peer, port, text, *options):
+    program = run(text, *BY_REST, *options)
+    peer.send(peer.connect(port), b"in hand")
+    peer.await_messages(1)
+    return program
+
+
+@pytest.mark.parametrize("wait", NO_RESTS)
+def test_a_wait_that_is_not_for_the_next_message_finishes_none(run, peer, port, aside, wait):
+    program = start_with_one_read(run, peer, port, WAITS % NO_RESTS[wait], "--drain-for", 0.2, "--finish-within", 0.1)
+    program.stop()
+    assert aside.payloads() == [b"in hand"]
+
+
+@pytest.mark.parametrize("wait", RESTS)
+def test_a_wait_for_the_next_message_finishes_the_last(run, peer, port, aside, wait):
+    start_with_one_read(run, peer, port, WAITS % RESTS[wait], "--drain-for", 20).stop()
+    assert aside.payloads() == []
+
+
+@pytest.mark.parametrize("reaping", ["signal.SIG_IGN", "signal.SIG_DFL"], ids=["ignored", "unreaped"])
+@pytest.mark.parametrize("helper", HELPERS)
+def test_the_death_of_a_helper_sets_the_message_aside(run, peer, port, aside, helper, reaping):
+    start_with_one_read(run, peer, port, f"signal.signal(signal.SIGCHLD, {reaping})" + ECHO % HELPERS[helper])
+    assert aside.await_payloads(1) == [b"in hand"]
+
+
+def test_the_crash_of_a_worker_is_noticed_without_a_contract(run, peer, port, aside):
+    run(ECHO % "os.fork() or os.abort(); time.sleep(100)")
+    peer.send(peer.connect(port), b"in hand")
+    assert aside.await_payloads(1) == [b"in hand"]
+
+
+def test_a_child_that_the_library_has_not_seen_keeps_the_program_from_resting(run, peer, port, aside, tmp_path):
+    """The sidecar has just listed the processes, for the first message's rest."""
+    program = run(compiled(tmp_path, UNSEEN_CHILD), *BY_REST, "--drain-for", 0.2, "--finish-within", 0.1)
+    association = peer.connect(port)
+    time.sleep(0.3)
+    for count, each in enumerate([b"first", b"spin"], 1):
+        peer.send(association, each)
+        peer.await_messages(count)
+    program.stop()
+    assert b"spin" in aside.payloads()

@@ -53,9 +53,11 @@ client::Result Batch::Commit() {
   return {};
 }
 
-bool Batch::IsConfirmed(Association association) {
+std::optional<bool> Batch::Inspect(Association association) {
   client::Figures figures;
-  return core_.Inspect(association, figures) == client::Status::kOk && figures.queued_bytes == 0;
+  const client::Status status = core_.Inspect(association, figures);
+  if (status == client::Status::kTimedOut) return std::nullopt;
+  return status == client::Status::kOk && figures.queued_bytes == 0;
 }
 
 }  // namespace hitless::proxy

@@ -51,7 +51,8 @@ class Batch {
   // Whether the first commit with at least that ticket has been made, and is accepted. Ask again until it is.
   bool HasAcceptedCommitFrom(client::Ticket ticket) const { return accepted_commit_ >= ticket; }
   // Whether the peer has confirmed all that was committed for it. Ask again until it has.
-  bool IsConfirmed(Association association);
+  bool IsConfirmed(Association association) { return Inspect(association).value_or(false); }
+  std::optional<bool> Inspect(Association association);  // the same, or nothing until the gateway has answered
 
  private:
   ByteView KeyOf(Kind kind, const auto& key) {

@@ -160,17 +160,19 @@ bool Bridge::has_no_backend() const { return ending_ != Ending::kNone && backend
 
 Bridge::Flow Bridge::FromPeer(client::Message& message) {
   if (ending_ != Ending::kNone) return List(message, NameOf(message.name.tsn), Reason::kUnread);
-  if (!is_ready() || has_owed_to_give() || succession_.HoldsBack(message)) return Flow::kWaits;
-  if (!shared_.batch.HasRoom(backend_.id) || Lacks(shared_.budget.has_room() && shared_.copies.has_room()))
-    return Flow::kWaits;
+  if (!succession_.IsInTheWay(message)) {
+    if (!is_ready() || has_owed_to_give() || succession_.HoldsBack(message)) return Flow::kWaits;
+    if (!shared_.batch.HasRoom(backend_.id) || Lacks(shared_.budget.has_room() && shared_.copies.has_room()))
+      return Flow::kWaits;
+  }
   switch (succession_.Admit(message)) {
     case Succession::Admission::kPasses:
       is_changed_ |= !std::exchange(is_used_, true);
       ToBackend(std::move(message), 0);
       break;
     case Succession::Admission::kVoid:
+      if (List(message, NameOf(message.name.tsn), Reason::kUnread) == Flow::kWaits) return Flow::kWaits;
       ++shared_.counters.messages_voided;
-      KeepCopy(message, 0);
       break;
     case Succession::Admission::kIsOurs:
       break;
@@ -181,7 +183,7 @@ Bridge::Flow Bridge::FromPeer(client::Message& message) {
 // `times` says how many backends may have had it before.
 void Bridge::ToBackend(client::Message message, uint8_t times) {
   const exec::Protocol protocol = succession_.ProtocolOf(message);
-  Contract::Terms terms = Contract{}.TermsOfRead(protocol, 0, message.payload, 0);
+  Contract::Terms terms = Contract{}.TermsOfRead(protocol, 0, message.payload, 0, succession_.IsTranscribed(message));
   // A peer whose watchdog goes unanswered takes the link for dead.
   const bool is_watchdog = protocol == exec::Protocol::kDiameter && exec::IsWatchdogRequest(message.payload);
   // With a longer key, the entry might not fit the table.
@@ -284,7 +286,7 @@ Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
 
 Bridge::Flow Bridge::List(client::Message& message, std::string name, Reason reason) {
   if (Lacks(shared_.listing.has_room())) return Flow::kWaits;
-  if (succession_.EndsWithAssociation(message)) return Flow::kPassed;
+  if (succession_.EndsWithAssociation(message, /*is_for_peer=*/reason == Reason::kUnsent)) return Flow::kPassed;
   ++shared_.counters.messages_set_aside;
   shared_.listing.Add(ItemFor(caller_, std::move(name), reason, shared_.time, std::move(message)));
   return Flow::kPassed;

@@ -67,7 +67,7 @@ class Bridge final : private Succession::Ends {
   // The peer has come back, and waits for the source port.
   void Hurry();
 
-  Association peer() const { return peer_.id; }
+  Association peer() const override { return peer_.id; }
   Association backend_leg() const { return backend_.id; }
   uint16_t source_port() const { return source_port_; }
   uint64_t dial() const { return dial_; }
@@ -119,6 +119,8 @@ class Bridge final : private Succession::Ends {
   bool has_backend() const override;
   Instant backend_opened_at() const override { return backend_.opened_at; }
   bool has_peer() const override { return peer_.is_up(); }
+  bool keeps_peer() const override { return peer_.is_up() && ending_ == exec::Ending::kNone; }
+  void MoveAgain() override;
   const std::deque<client::Event>& waiting_from_peer() const override { return peer_.waiting; }
   std::pair<uint16_t, uint16_t> ports() const override;
   bool HasRoomToBackend() override { return shared_.batch.HasRoom(backend_.id); }

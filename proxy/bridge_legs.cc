@@ -177,6 +177,14 @@ void Bridge::Move() {
   succession_.BeginMove();
 }
 
+void Bridge::MoveAgain() {
+  if (backend_.id == 0) return succession_.BeginMove();
+  if (leaving_ != Leaving::kNo || !backend_.is_up()) return;
+  leaving_ = Leaving::kAsked;
+  is_changed_ = true;
+  WakeAt(shared_.now);
+}
+
 // The peer learns that its backend is gone, as it would without us.
 void Bridge::GiveUp(std::string_view why) {
   if (ending_ != exec::Ending::kNone) return;

@@ -217,6 +217,9 @@ void Pool::StepBridges() {
     slot.is_due = false;
     StepBridge(slot);
   }
+  for (const Association peer : std::exchange(successions_.woken, {})) {
+    if (const auto found = slots_.find(peer); found != slots_.end()) Wake(found->second);
+  }
   if (were_moving && successions_.moving.empty()) WakeAll(/*only_held_up=*/true);
 }
 

@@ -76,7 +76,7 @@ class Pool {
   SourcePorts source_ports_{host_.settings, batch_};
   Listing listing_{host_.core, batch_, budget_, host_.log};
   Copies copies_;
-  Succession::Shared successions_{host_.settings, now_};
+  Succession::Shared successions_{host_.settings, now_, batch_};
   Bridge::Shared shared_;
 
   std::map<Association, Slot> slots_;  // by the peer's association

@@ -5,7 +5,6 @@
 namespace hitless::proxy {
 namespace {
 
-using exec::Contract;
 using exec::Party;
 
 // A backend that routes between its peers needs them all, before their data comes.
@@ -13,15 +12,13 @@ constexpr Duration kOthersFollowWithin = 1s, kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 constexpr size_t kLargestReset = 256 * kKiB;
 
-bool IsUpkeep(exec::Protocol protocol, ByteView message) {
-  return Contract{}.TermsOfRead(protocol, 0, message, 0).at_rest == Contract::AtRest::kFinished;
-}
-
 }  // namespace
 
 void Succession::OnLoaded(bool has_lost_backend) {
   transcript_ = exec::Transcript::Restore(saved_transcript_);
   for (const exec::Seniority& each : transcript_.seniorities()) shared_.moment = std::max(shared_.moment, each.moment);
+  if (reset_) reset_->progress() = saved_progress_;
+  shared_.radio_nodes.Enter(*this, transcript_);
   SetMoving(has_lost_backend || (replay_ && !replay_->done()));
 }
 
@@ -31,32 +28,52 @@ exec::Protocol Succession::ProtocolOf(const client::Message& message) const {
   return exec::Recognize(message.payload, message.payload_protocol, listeners_port, backends_port);
 }
 
+bool Succession::TakeChanged() {
+  if (reset_) is_changed_ |= reset_->TakeChanged();
+  return std::exchange(is_changed_, false);
+}
+
+void Succession::PrepareToSave() {
+  saved_transcript_ = transcript_.Save();
+  if (reset_) saved_progress_ = reset_->progress();
+}
+
 void Succession::Observe(Party from, const client::Message& message) {
-  is_changed_ |= transcript_.Observe(ProtocolOf(message), from, message.payload, message.payload_protocol,
-                                     message.stream, ++shared_.moment);
+  const exec::Transcript::Observation observation = transcript_.Observe(
+      ProtocolOf(message), from, message.payload, message.payload_protocol, message.stream, ++shared_.moment);
+  if (!observation.has_changed) return;
+  is_changed_ = true;
+  shared_.radio_nodes.Enter(*this, transcript_);
 }
 
 // The acknowledgement of a Reset decides on the messages that wait ahead of it.
 void Succession::OnArrival(const client::Message& message) {
   is_changed_ |= transcript_.OnArrival(message.payload, message.name.tsn);
-  if (!reset_ || reset_->is_done()) return;
+  if (!reset_) return;
   reset_->OnArrival(message.payload, message.name.tsn);
-  is_changed_ = true;
+  if (reset_->is_awaited() && reset_->TakeChanged()) {
+    is_changed_ = true;
+    AdvanceResets();
+  }
+}
+
+// A node may read nothing until it can send again, and the replay waits for that node.
+bool Succession::IsInTheWay(const client::Message& message) const {
+  return reset_ && ends_.waiting_from_peer().size() > exec::Reset::kMostWaiting &&
+         reset_->Withholds(message.payload, message.name.tsn);
 }
 
 bool Succession::HoldsBack(const client::Message& message) const {
-  if (!reset_ || !reset_->IsUndecided(message.payload)) return false;
+  if (!reset_ || !reset_->IsUndecided(message.payload, message.name.tsn)) return false;
   return ends_.has_peer() && ends_.waiting_from_peer().size() <= exec::Reset::kMostWaiting;
 }
 
 Succession::Admission Succession::Admit(client::Message& message) {
   if (reset_) {
-    is_changed_ |= !reset_->is_done();
-    if (!reset_->Admits(message.payload, message.stream, message.name.tsn)) {
-      if (reset_->has_due()) ends_.WakeAt(shared_.now);
-      const exec::Move::Kind kind = exec::Classify(ProtocolOf(message), message.payload).kind;
-      return kind == exec::Move::Kind::kResetAcknowledge ? Admission::kIsOurs : Admission::kVoid;
-    }
+    using enum exec::Reset::Fate;
+    const exec::Reset::Fate fate = reset_->Judge(message.payload, message.stream, message.name.tsn);
+    if (reset_->has_due()) ends_.WakeAt(shared_.now);
+    if (fate != kDelivered) return fate == kOurs ? Admission::kIsOurs : Admission::kVoid;
   }
   if (replay_) {
     replay_->OnArriving(message.payload);
@@ -83,13 +100,12 @@ bool Succession::OnWritten(client::Message& message, bool is_backend_left) {
   return !is_backend_left || !IsRoutingNews(ProtocolOf(message), message.payload);
 }
 
-void Succession::OnSendingToPeer(const client::Message& message) {
-  if (reset_) SendToPeer(reset_->TakeDue());  // The Reset must go ahead of all that the new backend writes.
-  Observe(Party::kProgram, message);
-}
+void Succession::OnSendingToPeer(const client::Message& message) { Observe(Party::kProgram, message); }
 
 void Succession::SendToPeer(std::vector<exec::Letter> letters) {
-  is_changed_ |= !letters.empty();
+  if (letters.empty()) return;
+  is_changed_ = true;
+  last_sends_in_.reset();
   for (exec::Letter& letter : letters) {
     Observe(Party::kProgram,
             {.payload = letter.payload, .stream = letter.stream, .payload_protocol = letter.payload_protocol});
@@ -97,17 +113,23 @@ void Succession::SendToPeer(std::vector<exec::Letter> letters) {
   }
 }
 
-// A replay has what concerns only the link, and a Reset ends what concerns a UE.
+// The answer to a watchdog is for the backend that has asked.
 Succession::Return Succession::JudgeReturned(const client::Message& message) const {
   const exec::Protocol protocol = ProtocolOf(message);
   if (exec::IsRan(protocol) && exec::UeConnectionOf(protocol, message.payload).role != exec::UeConnection::Role::kNone)
     return Return::kAboutUe;
-  return IsUpkeep(protocol, message.payload) ? Return::kReplayed : Return::kTraffic;
+  const bool answers_watchdog = exec::IsHeartbeat(protocol, message.payload) &&
+                                exec::ErrandOf(protocol, message.payload) == exec::Errand::kAnswer;
+  return IsTranscribed(message) || answers_watchdog ? Return::kReplayed : Return::kTraffic;
 }
 
-// Both ends begin their link anew, so its upkeep is of no more use.
-bool Succession::EndsWithAssociation(const client::Message& message) const {
-  return IsUpkeep(ProtocolOf(message), message.payload);
+// A session ends with its association, and a peer that begins another is told anew how things stand.
+bool Succession::EndsWithAssociation(const client::Message& message, bool is_for_peer) const {
+  using enum exec::Move::Kind;
+  const exec::Protocol protocol = ProtocolOf(message);
+  const exec::Move move = exec::Classify(protocol, message.payload);
+  if (move.kind == kAnnouncement || move.kind == kDoubt) return is_for_peer;
+  return move.kind == kRequest || move.kind == kAcceptance || exec::IsHeartbeat(protocol, message.payload);
 }
 
 void Succession::SetMoving(bool is_moving) {
@@ -131,12 +153,14 @@ const char* Succession::WhyNoMove() const {
 
 void Succession::BeginMove() {
   SetMoving(true);
-  replayed_at_ = released_at_ = reset_sent_at_ = std::nullopt;
+  replayed_at_ = released_at_ = std::nullopt;
+  is_changed_ = true;
+  must_move_ = false;
   if (transcript_.steps().empty()) return;
   replay_.emplace(transcript_);
-  if (!exec::IsRan(transcript_.protocol()) || shared_.settings.on_move == OnMove::kKeep || !transcript_.HasSession())
-    return;
+  if (!NeedsReset()) return;
   reset_.emplace(transcript_.protocol(), transcript_);
+  last_sends_in_.reset();
   for (const client::Event& event : ends_.waiting_from_peer()) {
     if (const auto* const message = event.As<client::Message>()) OnArrival(*message);
   }
@@ -146,35 +170,100 @@ void Succession::OnBackendUp() {
   if (!replay_) SetMoving(false);
 }
 
+bool Succession::NeedsReset() const {
+  return exec::IsRan(transcript_.protocol()) && shared_.settings.on_move != OnMove::kKeep && transcript_.HasSession();
+}
+
+// What is sent is at the gateway only once its commit is accepted.
+std::optional<bool> Succession::IsConfirmed() {
+  if (!last_sends_in_) {
+    last_sends_in_ = shared_.batch.last_commit() + 1;
+    shared_.batch.ConsumeAnswers();  // so that there is a next commit
+  }
+  if (!shared_.batch.HasAcceptedCommitFrom(*last_sends_in_)) return std::nullopt;
+  const std::optional<bool> is_confirmed = shared_.batch.Inspect(ends_.peer());
+  is_inspecting_ = !is_confirmed;
+  return is_confirmed;
+}
+
+// A Reset ends the UE connections of the whole node, so no backend may go on with any. It waits for each association
+// that has yet to leave its own.
+void Succession::AdvanceResets() {
+  std::vector<Succession*> node = shared_.radio_nodes.With(*this);
+  std::erase_if(node, [](const Succession* each) { return !each->ends_.keeps_peer(); });
+  const auto wake = [&](const Succession* each) {
+    if (each != this) shared_.woken.push_back(each->ends_.peer());
+  };
+  const auto lags = [](const Succession* each) { return each->NeedsReset() && !each->is_flushing(); };
+  if (std::ranges::any_of(node, &Succession::is_flushing) && std::ranges::any_of(node, lags)) {
+    for (Succession* const each : node) {
+      if (lags(each) && !std::exchange(each->must_move_, true)) wake(each);
+    }
+    return;
+  }
+  for (;;) {
+    std::vector<exec::Reset*> resets;
+    for (Succession* const each : node) {
+      if (each->reset_ && each->reset_->is_awaited()) resets.push_back(&*each->reset_);
+    }
+    if (!exec::Reset::Advance(resets)) return;
+    std::ranges::for_each(node, wake);
+    ends_.WakeAt(shared_.now);
+  }
+}
+
+void Succession::StepReset() {
+  constexpr Duration kLookAgain = 50ms;
+  if (!ends_.keeps_peer()) return;
+  if (must_move_) ends_.MoveAgain();
+  if (!reset_) return;
+  if (reset_->has_due() && ends_.HasRoomToPeer()) SendToPeer(reset_->TakeDue());
+  if (reset_->is_awaited()) {
+    ends_.WakeAt(reset_->Step(
+        shared_.now, /*is_held_up=*/false, [&] { return IsConfirmed(); }, transcript_));
+    AdvanceResets();
+    if (shared_.radio_nodes.With(*this).size() > 1) ends_.WakeAt(shared_.now + kLookAgain);
+  }
+  // Nobody who asks later must get the answer to our last question.
+  if (is_inspecting_ && !reset_->is_awaited()) is_inspecting_ = !shared_.batch.Inspect(ends_.peer());
+  if (is_inspecting_) ends_.WakeAt(shared_.now + kLookAgain);
+  if (reset_->failure()) ends_.GiveUp(fmt::format("it {}", reset_->failure()));
+  if (reset_->is_ignored() && EncodedSize(*reset_) > kLargestReset)
+    ends_.GiveUp("it has ignored a Reset, and has too many UEs to be followed");
+}
+
+// An association that has joined a radio node's session is replayed behind the one that has opened it.
+bool Succession::IsReplayHeld() {
+  if (!is_replaying() || !ends_.keeps_peer() || !exec::IsRan(transcript_.protocol())) return false;
+  if (reset_ && reset_->holds_replay()) return true;
+  const auto goes_first = [](const Succession* each) {
+    return each->transcript_.opens_session() && each->ends_.keeps_peer() && each->is_moving();
+  };
+  if (transcript_.opens_session() || std::ranges::none_of(shared_.radio_nodes.With(*this), goes_first)) return false;
+  ends_.WakeAt(shared_.now + kOthersStepWithin);
+  return true;
+}
+
 void Succession::Step() {
-  if ((!replay_ && !reset_) || !ends_.has_backend()) return;
-  const Instant opened_at = ends_.backend_opened_at();
+  if (reset_ || must_move_) StepReset();
+  if (!replay_ || !ends_.has_backend()) return;
+  if (std::exchange(is_replay_held_, IsReplayHeld())) replay_freed_at_ = shared_.now;
+  if (is_replay_held_) return;
+  const Instant opened_at = std::max(ends_.backend_opened_at(), replay_freed_at_);
   const bool is_held_back = shared_.order.HoldsBack(*this, transcript_, shared_.moving) &&
                             !ends_.IsPast(opened_at + shared_.settings.dead_after / 2);
   if (is_held_back) ends_.WakeAt(shared_.now + kOthersStepWithin);
-  if (replay_ && replay_->has_due() && !is_held_back && ends_.HasRoomToBackend()) {
+  if (replay_->has_due() && !is_held_back && ends_.HasRoomToBackend()) {
     for (exec::Letter& letter : replay_->TakeDue()) ends_.SendOwnToBackend(std::move(letter));
     is_changed_ = true;
   }
-  if (replay_ && !released_at_ && (!replay_->done() || replay_->has_due())) {
+  if (!released_at_ && (!replay_->done() || replay_->has_due())) {
     if (ends_.IsPast(opened_at + 2 * shared_.settings.dead_after))
       ends_.GiveUp("its new backend has not answered the opening exchange");
     return;
   }
   SetMoving(false);
   const bool has_room = ends_.has_peer() && ends_.HasRoomToPeer();
-  if (reset_ && has_room) SendToPeer(reset_->TakeDue());
-  if (reset_ && reset_->is_awaited() && !reset_->has_due()) {
-    reset_sent_at_ = reset_sent_at_.value_or(shared_.now);
-    if (ends_.IsPast(*reset_sent_at_ + exec::Reset::kAcknowledgedWithin)) {
-      reset_->TakeForIgnored();
-      is_changed_ = true;
-    }
-  }
-  if (reset_ && !reset_->is_done() && EncodedSize(*reset_) > kLargestReset)
-    return ends_.GiveUp("it has ignored a Reset, and has too many UEs to be followed");
-  if (!replay_) return;
-
   replayed_at_ = replayed_at_.value_or(shared_.now);
   const bool needs_others = transcript_.protocol() == exec::Protocol::kM3ua || replay_->is_of_relay();
   if (!released_at_ && needs_others && !shared_.moving.empty() && !ends_.IsPast(*replayed_at_ + kOthersFollowWithin))

@@ -3,6 +3,7 @@
 #include "proxy/batch.h"
 #include "proxy/settings.h"
 #include "replay/contract.h"
+#include "replay/radio_nodes.h"
 #include "replay/registration_order.h"
 #include "replay/reset.h"
 
@@ -19,9 +20,12 @@ class Succession {
   struct Shared {
     const PoolSettings& settings;
     const Instant& now;
+    Batch& batch;
     absl::flat_hash_set<Succession*> moving;    // Each has lost one backend, and is not ready on the next.
     exec::RegistrationOrder<Succession> order;  // of their replays
     uint64_t moment = 0;                        // see exec::Seniority
+    exec::RadioNodes<Succession> radio_nodes;
+    std::vector<Association> woken;  // Another association of its node has made a step due for each of these peers.
   };
 
   // The bridge, as far as a succession may use it.
@@ -29,7 +33,9 @@ class Succession {
    public:
     virtual bool has_backend() const = 0;  // whose leg is up, and which the peer is not leaving
     virtual Instant backend_opened_at() const = 0;
+    virtual Association peer() const = 0;
     virtual bool has_peer() const = 0;
+    virtual bool keeps_peer() const = 0;  // It has it, and is not closing it.
     virtual const std::deque<client::Event>& waiting_from_peer() const = 0;
     virtual std::pair<uint16_t, uint16_t> ports() const = 0;  // the listener's and the backend's
     virtual bool HasRoomToBackend() = 0;
@@ -37,6 +43,7 @@ class Succession {
     virtual void SendOwnToBackend(exec::Letter letter) = 0;
     virtual void SendOwnToPeer(exec::Letter letter) = 0;
     virtual void GiveUp(std::string_view why) = 0;  // The peer is shut down.
+    virtual void MoveAgain() = 0;                   // It leaves its backend in order, if it has one. BeginMove follows.
     virtual void WakeAt(Instant at) = 0;
     virtual bool IsPast(Instant deadline) = 0;  // If not, the bridge wakes then.
 
@@ -48,7 +55,7 @@ class Succession {
   enum class Admission : uint8_t {
     kPasses,
     kVoid,    // A Reset has ended what it is about.
-    kIsOurs,  // It answers the proxy's own Reset.
+    kIsOurs,  // It answers the proxy's own request.
   };
   // What becomes of a message that a backend's leg has given back.
   enum class Return : uint8_t {
@@ -58,25 +65,31 @@ class Succession {
   };
 
   Succession(Shared& shared, Ends& ends) : shared_(shared), ends_(ends) {}
+  Succession(const Succession&) = delete;
+  ~Succession() { shared_.radio_nodes.Remove(*this); }
   void OnLoaded(bool has_lost_backend);
   // Returns whether the stored fields have changed since the last call.
-  bool TakeChanged() { return std::exchange(is_changed_, false); }
-  void PrepareToSave() { saved_transcript_ = transcript_.Save(); }
+  bool TakeChanged();
+  void PrepareToSave();
 
   exec::Protocol ProtocolOf(const client::Message& message) const;
   // For each of the peer's messages, as soon as it has come.
   void OnArrival(const client::Message& message);
   // Whether the peer's next message must wait, though the backend is ready.
   bool HoldsBack(const client::Message& message) const;
+  // Whether it needs no backend, and must not wait for one. It is then void, or ours.
+  bool IsInTheWay(const client::Message& message) const;
   // For each of the peer's messages, in its turn. It may change the message.
   Admission Admit(client::Message& message);
   // For each of the backend's messages. Returns whether it is for the peer, and may change it.
   bool OnWritten(client::Message& message, bool is_backend_left);
   // For each message, just before it is sent to the peer.
   void OnSendingToPeer(const client::Message& message);
+  // Whether the next backend would be replayed this message of the peer's.
+  bool IsTranscribed(const client::Message& message) const { return transcript_.Holds(message.payload); }
   Return JudgeReturned(const client::Message& message) const;
   // Whether the message is of no use once its association has ended, so that it need not be listed.
-  bool EndsWithAssociation(const client::Message& message) const;
+  bool EndsWithAssociation(const client::Message& message, bool is_for_peer) const;
 
   const char* WhyNoMove() const;  // null if the peer can be moved
   void BeginMove();
@@ -89,12 +102,18 @@ class Succession {
 
   // They end the bridge's entry in the table.
   static void Fields(auto& self, auto&& visit) {
-    visit(self.hides_restart_, self.saved_transcript_, self.replay_, self.reset_);
+    visit(self.hides_restart_, self.saved_transcript_, self.replay_, self.reset_, Appended(self.saved_progress_));
   }
 
  private:
   void Observe(exec::Party from, const client::Message& message);
   void SendToPeer(std::vector<exec::Letter> letters);
+  bool NeedsReset() const;
+  bool is_flushing() const { return reset_ && reset_->is_flushing(); }
+  void StepReset();
+  void AdvanceResets();
+  std::optional<bool> IsConfirmed();
+  bool IsReplayHeld();
 
   Shared& shared_;
   Ends& ends_;
@@ -104,12 +123,17 @@ class Succession {
   Bytes saved_transcript_;
   std::optional<exec::Replay> replay_;
   std::optional<exec::Reset> reset_;
+  exec::Reset::Progress saved_progress_;
 
   exec::Transcript transcript_;
   bool is_changed_ = false;
   std::optional<Instant> replayed_at_;
   std::optional<Instant> released_at_;  // for the peer's messages, after a replay
-  std::optional<Instant> reset_sent_at_;
+  bool must_move_ = false;              // Another association of its radio node has.
+  bool is_replay_held_ = false;
+  Instant replay_freed_at_ = kLongAgo;
+  std::optional<client::Ticket> last_sends_in_;  // to the peer: the first commit from that ticket on
+  bool is_inspecting_ = false;                   // The gateway's answer is still to be taken.
 };
 
 }  // namespace hitless::proxy

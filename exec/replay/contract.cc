@@ -80,20 +80,12 @@ ProfileKey ProfileKeyOf(const Contract& contract, Protocol protocol, client::Ass
   return SipKeyOf(link, message, is_read);
 }
 
-// It concerns only the link, as an opening exchange or a watchdog does. A successor is replayed what still counts.
-bool IsUpkeep(Protocol protocol, ByteView message) {
-  constexpr uint32_t kCapabilitiesExchange = 257, kDeviceWatchdog = 280, kDisconnectPeer = 282;
-  if (ErrandOf(protocol, message) == Errand::kOpaque) return !IsOpaqueTraffic(protocol, message);
-  const uint32_t command = NumberAt(message, 5, 3);
-  return command == kCapabilitiesExchange || command == kDeviceWatchdog || command == kDisconnectPeer;
-}
-
 }  // namespace
 
-Contract::Terms Contract::TermsOfRead(Protocol protocol, client::Association link, ByteView message,
-                                      uint64_t serial) const {
+Contract::Terms Contract::TermsOfRead(Protocol protocol, client::Association link, ByteView message, uint64_t serial,
+                                      bool is_transcribed) const {
   if (finished_by == FinishedBy::kRest) return {.at_rest = AtRest::kFinished};
-  const bool is_upkeep = IsUpkeep(protocol, message);
+  const bool is_upkeep = is_transcribed || IsHeartbeat(protocol, message);
   if (finished_by == FinishedBy::kCall)
     return is_upkeep ? Terms::Exempt() : Terms{KeyOfCall(serial), AtRest::kStaysOpen};
   auto [profile, key] = ProfileKeyOf(*this, protocol, link, message, /*is_read=*/true);

@@ -40,8 +40,10 @@ struct Contract {
   bool is_declared() const { return finished_by != FinishedBy::kProtocol; }
   // A death must then find only the messages in hand without a receipt, so the program is made to rest between effects.
   bool needs_frequent_rests() const { return finished_by == FinishedBy::kRest && !is_one_way; }
-  // `serial` is the number by which the program knows the read.
-  Terms TermsOfRead(Protocol protocol, client::Association link, ByteView message, uint64_t serial) const;
+  // `serial` is the number by which the program knows the read. What the association's Transcript has taken needs no
+  // receipt, since a successor is replayed it. Nor does a heartbeat.
+  Terms TermsOfRead(Protocol protocol, client::Association link, ByteView message, uint64_t serial,
+                    bool is_transcribed = false) const;
   std::string KeyOfWrite(Protocol protocol, client::Association link, ByteView message) const;
   static std::string KeyOfCall(uint64_t serial);
 

@@ -64,6 +64,13 @@ bool IsOpaqueTraffic(Protocol protocol, ByteView message) {
   return move.kind == Move::Kind::kOther || move.procedure == Move::kAnyProcedure;  // An error may be about traffic.
 }
 
+bool IsHeartbeat(Protocol protocol, ByteView message) {
+  constexpr uint32_t kBeat = 0x0303, kBeatAck = 0x0306, kDeviceWatchdog = 280;
+  if (ErrandOf(protocol, message) != Errand::kOpaque) return NumberAt(message, 5, 3) == kDeviceWatchdog;
+  const uint32_t type = NumberAt(message, 2, 2);
+  return protocol == Protocol::kM3ua && (type == kBeat || type == kBeatAck) && !IsOpaqueTraffic(protocol, message);
+}
+
 void Readdress(Protocol protocol, ByteView request, Bytes& answer) {
   if (protocol == Protocol::kDiameter) ReaddressDiameter(request, answer);
 }

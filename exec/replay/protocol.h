@@ -73,6 +73,8 @@ enum class Errand : uint8_t { kOpaque, kRequest, kAnswer };
 Errand ErrandOf(Protocol protocol, ByteView message);
 // Whether it may need an answer, or be one, with nothing in it to tell. The upkeep of a link is no traffic.
 bool IsOpaqueTraffic(Protocol protocol, ByteView message);
+// M3UA's BEAT, Diameter's watchdog, or the answer to one. It tells nothing but that its sender lives.
+bool IsHeartbeat(Protocol protocol, ByteView message);
 // What a relay passes on unchanged of M3UA's DATA (RFC 4666, 3.3.1). Any other message has nothing.
 ByteView ProtocolDataOf(ByteView message);
 // Makes the answer to an earlier request fit a new one.

@@ -147,7 +147,10 @@ Move ClassifyRan(Protocol protocol, ByteView message) {
   const Numbers& numbers = NumbersOf(protocol);
   const Move::Kind kind = kChoices[message[0] >> 5];
   const uint32_t procedure = message[1];
-  if (procedure == numbers.error_indication) return {.kind = kRejection, .procedure = Move::kAnyProcedure};
+  if (procedure == numbers.error_indication) {
+    const bool is_about_ue = UeConnectionOf(protocol, message).role != UeConnection::Role::kNone;
+    return is_about_ue ? Move{} : Move{.kind = kRejection, .procedure = Move::kAnyProcedure};
+  }
   if (procedure == numbers.setup) return {.kind = kind, .effect = Move::Effect::kOpen, .procedure = procedure};
   if (procedure == numbers.reset) return {.kind = kind == kRequest ? kReset : kResetAcknowledge};
   if (procedure == numbers.overload_start || procedure == numbers.overload_stop) {
@@ -185,6 +188,22 @@ uint32_t IntroductionIn(Protocol protocol, ByteView message) {
 Bytes ResetOfAll(Protocol protocol) {
   const Numbers& numbers = NumbersOf(protocol);
   return Encode(numbers.reset, {UnspecifiedCause(numbers), {numbers.reset_type, kReject, {0}}});
+}
+
+Bytes UpdateOfNothing(Protocol protocol, bool is_from_node) {
+  const Numbers& numbers = NumbersOf(protocol);
+  return Encode(is_from_node ? numbers.nodes_update : numbers.cores_update, {});
+}
+
+bool IsUpdateOfNothing(Protocol protocol, ByteView message) {
+  constexpr size_t kSize = 7;
+  if (!IsRan(protocol) || message.size() != kSize) return false;
+  return std::ranges::equal(message, UpdateOfNothing(protocol, message[1] == NumbersOf(protocol).nodes_update));
+}
+
+bool AnswersUpdate(const Move& move) {
+  return (move.kind == Move::Kind::kAcceptance || move.kind == Move::Kind::kRejection) &&
+         move.effect == Move::Effect::kSet;
 }
 
 Bytes OverloadStop(Protocol protocol) { return Encode(NumbersOf(protocol).overload_stop, {}); }

@@ -17,6 +17,10 @@ UeConnection UeConnectionOf(Protocol protocol, ByteView message);
 // The UE Context Release Command for it, if it has both identifiers.
 std::optional<Bytes> ReleaseOf(Protocol protocol, const UeConnection& connection);
 Bytes ResetOfAll(Protocol protocol);
+// A Configuration Update without elements, of a radio node or of a core. It changes nothing, and must be answered.
+Bytes UpdateOfNothing(Protocol protocol, bool is_from_node);
+bool IsUpdateOfNothing(Protocol protocol, ByteView message);
+bool AnswersUpdate(const Move& move);
 Bytes OverloadStop(Protocol protocol);
 uint32_t PayloadProtocolOfRan(Protocol protocol);
 

@@ -20,6 +20,9 @@ Replay::Replay(const Transcript& transcript)
       pending.as_asked = std::exchange(request, RequestFor(grants, request));
     }
   }
+  // Not even a Reset ends an overload, and the new program would never do so.
+  if (IsRan(protocol_) && std::ranges::count(told_, Move::kOverloaded, &Announced::state) != 0)
+    news_.push_back({{}, {OverloadStop(protocol_), PayloadProtocolOfRan(protocol_)}});
   PutRegistrationsFirst();
   Advance();
 }

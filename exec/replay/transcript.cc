@@ -73,18 +73,16 @@ bool Transcript::TakeMarksOf(const Transcript& other) {
 }
 
 // 3GPP TS 38.413, 8.7.2: the first update on a node's further association names that node.
+ByteView Transcript::RadioNode() const {
+  for (const Step& step : steps_) {
+    if (!IsRan(protocol_) || step.asker != Party::kPeer || !step.answered || step.from_peer.empty()) continue;
+    if (const ByteView node = RanNodeOf(protocol_, step.from_peer.front().payload); !node.empty()) return node;
+  }
+  return {};
+}
+
 bool Transcript::TakeSessionOf(const Transcript& opener) {
-  const auto node_of = [](const Transcript& transcript) {
-    for (const Step& step : transcript.steps_) {
-      const bool may_name_it = IsRan(transcript.protocol_) && step.asker == Party::kPeer && step.answered;
-      if (const ByteView node =
-              may_name_it ? RanNodeOf(transcript.protocol_, step.from_peer.front().payload) : ByteView();
-          !node.empty())
-        return node;
-    }
-    return ByteView();
-  };
-  if (opens_session() || node_of(*this).empty() || !std::ranges::equal(node_of(*this), node_of(opener))) return false;
+  if (opens_session() || RadioNode().empty() || !std::ranges::equal(RadioNode(), opener.RadioNode())) return false;
   Transcript joined = *this;
   std::ranges::copy_if(opener.steps_, std::inserter(joined.steps_, joined.steps_.begin()), &Step::answered);
   if (EncodedSize(joined) > kMaxSizeUnmarked) return false;
@@ -92,45 +90,91 @@ bool Transcript::TakeSessionOf(const Transcript& opener) {
   return true;
 }
 
-bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
-                         uint64_t moment) {
+Transcript::Observation Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol,
+                                            uint16_t stream, uint64_t moment) {
+  using enum Move::Kind;
   if (protocol == Protocol::kUnreplayable && protocol_ == Protocol::kNone) {
     protocol_ = protocol;
-    return true;
+    return {.has_changed = true};
   }
   const Move move = Classify(protocol, payload);
-  if (move.kind == Move::Kind::kReset && from == Party::kProgram) {
+  if (move.kind == kReset && from == Party::kProgram) {
     ++open_resets_;
-    return true;
+    if (std::ranges::equal(payload, ResetOfAll(protocol))) later_.counts_on_reset = false;
+    return {.has_changed = true};
   }
-  if (move.kind == Move::Kind::kOther || move.kind == Move::Kind::kReset || move.kind == Move::Kind::kResetAcknowledge)
-    return false;
-  if (from == Party::kPeer && move.kind == Move::Kind::kDoubt) return ForgetOverridden(steps_, move);
+  if (from == Party::kProgram && IsUpdateOfNothing(protocol, payload)) {
+    ++later_.open_probes;
+    Fit();
+    return {.has_changed = true};
+  }
+  if (move.kind == kOther || move.kind == kReset || move.kind == kResetAcknowledge) return {};
+  if (from == Party::kPeer && move.kind == kDoubt) return {.has_changed = ForgetOverridden(steps_, move)};
   protocol_ = protocol;
   if (protocol == Protocol::kDiameter && from == Party::kProgram && move.effect == Move::Effect::kOpen)
     origin_state_ = OriginStateOf(payload);
   const uint32_t introduction = from == Party::kProgram ? IntroductionIn(protocol, payload) : 0;
   if (introduction != 0) introduction_ = introduction;
-  Letter letter{{payload.begin(), payload.end()}, payload_protocol, stream};
+  const bool has_taken = Take(from, move, {{payload.begin(), payload.end()}, payload_protocol, stream}, moment);
+  if (has_taken || introduction != 0) Fit();
+  // An error may have been about something else than the request that it is taken to reject.
+  const bool is_whole = move.kind == kAnnouncement ? Holds(payload) : move.procedure != Move::kAnyProcedure;
+  return {.has_changed = has_taken || introduction != 0, .is_taken = has_taken && is_whole && !overflowed_};
+}
+
+bool Transcript::Take(Party from, const Move& move, Letter letter, uint64_t moment) {
   const Party other = from == Party::kPeer ? Party::kProgram : Party::kPeer;
-  const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
-                       : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter), moment)
-                       : move.kind == Move::Kind::kRejection  ? OnRejection(other, move)
-                       : from == Party::kPeer                 ? OnAnnouncement(move, std::move(letter))
-                       : move.state != 0                      ? OnState(move)
-                                                              : OnDestinations(move);
-  if (changed && !blamed_.empty() && Save().size() > kMaxSizeUnmarked) blamed_.clear();
-  if (changed && !lapsed_.empty() && Save().size() > kMaxSizeUnmarked) lapsed_.clear();
-  if (changed && !seniorities_.empty() && Save().size() > kMaxSizeUnmarked) seniorities_.clear();
-  if (changed && Save().size() > kMaxSizeUnmarked) {
-    steps_.clear();
-    grants_.clear();
-    overflowed_ = true;
+  return move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
+         : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter), moment)
+         : move.kind == Move::Kind::kRejection  ? OnRejection(other, move)
+         : from == Party::kPeer                 ? OnAnnouncement(move, std::move(letter))
+         : move.state != 0                      ? OnState(move)
+                                                : OnDestinations(move);
+}
+
+bool Transcript::Holds(ByteView payload) const {
+  const auto is_it = [&](const Letter& letter) { return std::ranges::equal(letter.payload, payload); };
+  return !overflowed_ &&
+         std::ranges::any_of(steps_, [&](const Step& step) { return std::ranges::any_of(step.from_peer, is_it); });
+}
+
+// What only improves a replay goes first. Next goes what the latest request will replace, unless it is rejected.
+void Transcript::Fit() {
+  const auto is_too_large = [&] { return EncodedSize(*this) > kMaxSizeUnmarked; };
+  if (!is_too_large()) return;
+  blamed_.clear();
+  if (is_too_large()) lapsed_.clear();
+  if (is_too_large()) seniorities_.clear();
+  if (is_too_large() && IsRan(protocol_) && !steps_.empty() && !steps_.back().answered) {
+    const Step open = steps_.back();
+    later_.lacks_replaced |= std::erase_if(steps_, [&](const Step& each) {
+                               const bool is_amended = each.effect == open.effect && each.asker == open.asker &&
+                                                       Covers(open.keys, each.keys);
+                               return each.answered && (open.effect == Move::Effect::kOpen || is_amended);
+                             }) != 0;
   }
-  return changed || introduction != 0;
+  if (is_too_large()) Overflow();
+}
+
+void Transcript::Overflow() {
+  steps_.clear();
+  grants_.clear();
+  later_.lacks_replaced = false;
+  overflowed_ = true;
+}
+
+bool Transcript::CountOnReset() {
+  if (std::exchange(later_.counts_on_reset, true)) return false;
+  Fit();
+  return true;
 }
 
 bool Transcript::OnArrival(ByteView payload, uint64_t tsn) {
+  if (later_.open_probes != 0 && tsn > later_.last_probes_answer && AnswersUpdate(Classify(protocol_, payload))) {
+    --later_.open_probes;
+    later_.last_probes_answer = tsn;
+    return true;
+  }
   if (open_resets_ == 0 || tsn <= last_reset_acknowledgement_) return false;
   if (Classify(protocol_, payload).kind != Move::Kind::kResetAcknowledge) return false;
   --open_resets_;
@@ -169,6 +213,7 @@ bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter, uint
   if (asker == Party::kPeer) step->effect == Move::Effect::kSet ? ReviveLapsed(*step) : KeepLapsed(*step);
   if (asker == Party::kPeer && step->effect == Move::Effect::kUnset) ForgetDeregistered(*step);
   Apply(*std::move(step));
+  later_.lacks_replaced &= !std::ranges::all_of(steps_, &Step::answered);
   return true;
 }
 
@@ -255,9 +300,20 @@ std::vector<Grant> Transcript::GrantsOf(const Step& step) const {
 }
 
 // M3UA's Error may be about any message (RFC 4666, 3.8.1). An acceptance that undoes something needs no request.
+// So may an Error Indication. A Setup that it has met is made again, but an update would be lost, and has a Failure of
+// its own (TS 38.413, 10.3.4).
 bool Transcript::OnRejection(Party asker, const Move& move) {
+  if (IsRan(protocol_) && move.procedure == Move::kAnyProcedure) {
+    const auto is_open_setup = [&](const Step& each) {
+      return !each.answered && each.asker == asker && each.effect == Move::Effect::kOpen;
+    };
+    const auto setup = std::ranges::find_if(steps_, is_open_setup);
+    if (setup == steps_.end()) return false;
+    std::rotate(std::ranges::find(steps_, false, &Step::answered), setup, setup + 1);
+  }
   std::optional<Step> step = TakeUnanswered(asker, move);
   if (!step) return false;
+  if (later_.lacks_replaced) Overflow();
   if (move.procedure == Move::kAnyProcedure && !Undoes(step->effect)) blamed_.insert(blamed_.begin(), *std::move(step));
   if (blamed_.size() > kMostBlamed) blamed_.pop_back();
   return true;
@@ -265,8 +321,9 @@ bool Transcript::OnRejection(Party asker, const Move& move) {
 
 // A program that has asked for a state may wait to be told that it is in it.
 bool Transcript::OnAnnouncement(const Move& move, Letter letter) {
-  const auto step = std::find_if(steps_.rbegin(), steps_.rend(), [](const Step& each) { return each.answered; });
-  if (step == steps_.rend() || step->asker != Party::kProgram) return false;
+  const auto is_programs = [](const Step& each) { return each.answered && each.asker == Party::kProgram; };
+  const auto step = std::find_if(steps_.rbegin(), steps_.rend(), is_programs);
+  if (step == steps_.rend()) return false;
   ForgetOverridden({&*step, 1}, move);
   if (step->from_peer.size() > 2) return false;
   step->from_peer.push_back(std::move(letter));

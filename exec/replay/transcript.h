@@ -79,12 +79,20 @@ class Transcript {
  public:
   static constexpr size_t kMaxSize = 8 << 10;
 
+  struct Observation {
+    bool has_changed = false;
+    // A successor is replayed this message of the peer's, or the state that it has left. Nothing else has it.
+    bool is_taken = false;
+  };
+
   static Transcript Restore(ByteView saved);
   Bytes Save() const;
 
-  // Takes each message that the program has read or written, in that order. Returns whether it has changed.
-  bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
-               uint64_t moment = 0);
+  // Takes each message that the program has read or written, in that order.
+  Observation Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
+                      uint64_t moment = 0);
+  // Whether a successor would now be replayed this very message of the peer's.
+  bool Holds(ByteView payload) const;
 
   // Takes each of the peer's messages as soon as it has come, also again. Returns whether it has changed.
   bool OnArrival(ByteView payload, uint64_t tsn);
@@ -92,6 +100,10 @@ class Transcript {
   bool ForgetOpenRequestsOfPeer() {
     return std::erase_if(steps_, [](const Step& step) { return !step.answered && step.asker == Party::kPeer; }) != 0;
   }
+  void ForgetOpenResets() { open_resets_ = 0; }
+  // The program has read about a UE, and nobody awaits a receipt for that, since a Reset is to end the connection.
+  // Returns whether it has changed.
+  bool CountOnReset();
   // If this association has joined the session that the other has opened, it gets those steps. Returns whether it has.
   bool TakeSessionOf(const Transcript& opener);
   void Part(Parting parting) { parting_ = parting; }
@@ -107,7 +119,9 @@ class Transcript {
   Protocol protocol() const { return protocol_; }
   const std::vector<Step>& steps() const { return steps_; }
   bool opens_session() const { return std::ranges::count(steps_, Move::Effect::kOpen, &Step::effect) != 0; }
-  bool HasSession() const;  // One is open, and is not being opened anew.
+  bool HasSession() const;     // One is open, and is not being opened anew.
+  ByteView RadioNode() const;  // the global identifier that the peer has given itself, or nothing
+  bool counts_on_reset() const { return later_.counts_on_reset; }
   // The steps have outgrown a checkpoint, so nothing can be replayed until the session begins again.
   bool overflowed() const { return overflowed_; }
   // `send` has accepted writes that the gateway has had no room for, so no other program may go on with the stream.
@@ -130,6 +144,9 @@ class Transcript {
   // The Resets that the peer has been sent and has yet to acknowledge, and the TSN of the last acknowledgement.
   uint32_t open_resets() const { return open_resets_; }
   uint64_t last_reset_acknowledgement() const { return last_reset_acknowledgement_; }
+  // The same of a Reset's probes.
+  uint32_t open_probes() const { return later_.open_probes; }
+  uint64_t last_probes_answer() const { return later_.last_probes_answer; }
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
@@ -138,9 +155,28 @@ class Transcript {
           Appended(self.grants_), Appended(self.origin_state_), Appended(self.lapsed_), Appended(self.seniorities_),
           Appended(self.dialled_), Appended(self.open_resets_), Appended(self.last_reset_acknowledgement_),
           Appended(self.introduction_));
+    // A full checkpoint of version 3.0.0 has no room for more.
+    constexpr bool kIsDecoded = !std::is_const_v<std::remove_reference_t<decltype(self)>>;
+    if (kIsDecoded || self.later_ != Later{}) visit(Appended(self.later_));
   }
 
  private:
+  // What version 3.1.0 has added.
+  struct Later {
+    bool counts_on_reset = false;
+    bool lacks_replaced = false;  // For want of room, the steps that an open request would replace are gone already.
+    uint32_t open_probes = 0;
+    uint64_t last_probes_answer = 0;
+
+    friend bool operator==(const Later&, const Later&) = default;
+    static void Fields(auto& self, auto&& visit) {
+      visit(self.counts_on_reset, self.lacks_replaced, self.open_probes, self.last_probes_answer);
+    }
+  };
+
+  bool Take(Party from, const Move& move, Letter letter, uint64_t moment);
+  void Fit();
+  void Overflow();
   bool OnRequest(Party asker, const Move& move, Letter letter);
   bool OnAcceptance(Party asker, const Move& move, Letter letter, uint64_t moment);
   bool OnAnnouncement(const Move& move, Letter letter);
@@ -176,6 +212,7 @@ class Transcript {
   uint32_t open_resets_ = 0;
   uint64_t last_reset_acknowledgement_ = 0;
   uint32_t introduction_ = 0;
+  Later later_;
 };
 
 }  // namespace hitless::exec

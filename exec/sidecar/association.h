@@ -62,7 +62,7 @@ struct Association : std::enable_shared_from_this<Association> {
   bool is_dialled_from_any_port() const { return up.context != 0 && transcript.link() != Link::kFromChosenPort; }
   const Replay* begun_replay() const { return replay ? &*replay : nullptr; }
   bool is_replaying() const { return replay && (!replay->done() || replay->has_due()); }
-  bool holds_replay() const { return reset && reset->is_from_node() && reset->is_awaited() && !is_ending(); }
+  bool holds_replay() const { return reset && reset->holds_replay() && !is_ending(); }
   bool is_ending() const { return down || dues.ending != Ending::kNone || transcript.parting() != Parting{}; }
   bool has_messages() const {
     return std::ranges::any_of(waiting,

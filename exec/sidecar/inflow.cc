@@ -267,8 +267,9 @@ void Inflow::OnMessageRead(Record& record) {
   ++context_.counters.messages_read;
   association.is_last_read_replayed = false;
   context_.commits.OnRead(association, /*is_message=*/true);
-  association.dues.transcript_changed |=
+  const Transcript::Observation observation =
       association.transcript.Observe(protocol, Party::kPeer, record.payload, ntohl(info.sinfo_ppid), info.sinfo_stream);
+  association.dues.transcript_changed |= observation.has_changed;
   if (association.lost) {
     context_.aside.OnLastCopyRead(record.name);
     last_copy_read_ = context_.now;
@@ -276,7 +277,7 @@ void Inflow::OnMessageRead(Record& record) {
   const bool is_consumed = MayConsume(association, record.sequence);
   const bool is_given_again = record.sequence == 0 && !association.forgotten;
   if (!is_consumed && !is_given_again && !association.lost) return;
-  const OpenReads::Id read = context_.receipts.OnRead(record, protocol);
+  const OpenReads::Id read = context_.receipts.OnRead(record, protocol, observation.is_taken);
   if (is_consumed) association.reads.OnRead(record.sequence, read);
 }
 

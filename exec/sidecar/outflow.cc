@@ -182,7 +182,8 @@ void Outflow::Queue(Association& association, Write write) {
   if (IsOpaqueTraffic(protocol, write.payload)) NotePart(association);
   association.last_used = context_.now;
   write.early |= association.state == Association::State::kConnecting;
-  write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
+  const bool is_traffic = !write.is_sidecars && Classify(protocol, write.payload).kind == Move::Kind::kOther;
+  write.opening = is_traffic ? Protocol::kNone : protocol;
   association.dues.charge += association.dues.writes.emplace_back(std::move(write)).charge();
 }
 

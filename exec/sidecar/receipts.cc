@@ -118,25 +118,27 @@ Receipts::Id Receipts::KeepAnswer(const Association& association, const client::
 }
 
 void Receipts::KeepCopy(const Association& association, const client::Message& message) {
-  context_.retainer.Add(StoredFrom(association.up, message), /*is_in_doubt=*/false);
+  if (!context_.retainer.keeps_copies()) return context_.aside.Add(association, message, Reason::kUnread);
+  context_.retainer.Add(StoredFrom(association.up, message), /*is_in_doubt=*/true);
 }
 
-Contract::Terms Receipts::TermsOf(const Record& record, Protocol protocol) const {
-  const Association& association = *record.association;
-  if (context_.resets.Settles(association, protocol, record.payload)) return Contract::Terms::Exempt();
+Contract::Terms Receipts::TermsOf(const Record& record, Protocol protocol, bool is_transcribed) const {
+  Association& association = *record.association;
+  if (context_.resets.Settles(association, protocol, record.payload, is_transcribed)) return Contract::Terms::Exempt();
   Contract::Terms terms = context_.settings.contract.TermsOfRead(protocol, association.up.association, record.payload,
-                                                                 record.header.serial);
+                                                                 record.header.serial, is_transcribed);
   terms.may_repeat &= record.sequence == 0 || !association.reads.WasBegun(record.sequence);
   return terms;
 }
 
-Receipts::Id Receipts::OnRead(Record& record, Protocol protocol) {
+Receipts::Id Receipts::OnRead(Record& record, Protocol protocol, bool is_transcribed) {
   const Association& association = *record.association;
   const client::Association link = association.up.association;
   const bool is_answer = ErrandOf(protocol, record.payload) == Errand::kAnswer;
   const bool is_request = IsRepeatableRequest(protocol, record.payload);
   const Id request = is_answer && !association.lost ? context_.forwards.ReadAnsweredBy(link, record.payload) : 0;
-  Contract::Terms terms = request != 0 ? Contract::Terms{.at_rest = AtRest::kStaysOpen} : TermsOf(record, protocol);
+  Contract::Terms terms =
+      request != 0 ? Contract::Terms{.at_rest = AtRest::kStaysOpen} : TermsOf(record, protocol, is_transcribed);
   const bool is_followed = is_request && !association.lost && (terms.may_repeat || record.sequence == 0);
   OpenReads::Stored stored = StoredFrom(association.up, record.TakeMessage());
   stored.is_diameter = is_request;

@@ -37,7 +37,7 @@ class Receipts {
   Id KeepAnswer(const Association& association, const client::Message& answer, Id request);
   void KeepCopy(const Association& association, const client::Message& message);  // of one that a reset has voided
 
-  Id OnRead(Record& record, Protocol protocol);  // Returns zero if it needs no receipt.
+  Id OnRead(Record& record, Protocol protocol, bool is_transcribed);  // Returns zero if it needs no receipt.
   void OnWritten(const Association& association, const Write& write);
   void OnDone(uint64_t serial, uint64_t step);  // The program has called hitless_done.
 
@@ -67,7 +67,7 @@ class Receipts {
   using Read = OpenReads::Read;
 
   void OnEnd(Id id, const Read& read, OpenReads::End end);
-  Contract::Terms TermsOf(const Record& record, Protocol protocol) const;
+  Contract::Terms TermsOf(const Record& record, Protocol protocol, bool is_transcribed) const;
   void CopyNewReads(bool has_rested);
   void CopyInDoubt(const Read& read);
   void Evict(size_t most_reads, size_t most_bytes);

@@ -13,6 +13,8 @@ constexpr Duration kAnnouncementsFollowWithin = 100ms;
 }  // namespace
 
 void Replays::OnResumed() {
+  context_.resets.OnResumed();
+  joiners_.clear();
   claims_.reset();
   held_for_ = 0s;
   registration_order_ = {};
@@ -44,6 +46,8 @@ void Replays::Begin(Association& association) {
   if (!association.transcript.steps().empty()) {
     association.replay.emplace(association.transcript);
     association.deadline = context_.now + context_.settings.claim_within;
+    // A radio node that is slow or cut off must not hold up the data of the others.
+    if (association.holds_replay()) context_.associations.awaited.erase(&association);
     if (!association.transcript.opens_session()) return joiners_.push_back(association.shared_from_this());
   }
   Step(association);
@@ -75,7 +79,12 @@ void Replays::BeginJoiners() {
   }
   for (AssociationRef& each : std::exchange(joiners_, {})) {
     if (!each->socket || !each->is_replaying()) continue;
-    each->up.association <= oldest_opening ? Step(*each) : joiners_.push_back(std::move(each));
+    const auto goes_first = [](const Association* other) {
+      return other->transcript.opens_session() && !other->is_ending() && (!other->socket || other->is_replaying());
+    };
+    const bool waits =
+        each->up.association > oldest_opening || std::ranges::any_of(context_.resets.NodeOf(*each), goes_first);
+    waits ? joiners_.push_back(std::move(each)) : Step(*each);
   }
 }
 
@@ -96,7 +105,9 @@ void Replays::StepJuniors() {
 }
 
 void Replays::Resume(Association& association) {
-  if (association.socket && association.is_replaying()) Step(association);
+  if (association.socket && association.is_replaying() &&
+      std::ranges::count(joiners_, &association, &AssociationRef::get) == 0)
+    Step(association);
 }
 
 void Replays::GiveDue(Association& association) {
@@ -181,6 +192,9 @@ void Replays::GiveUp(Association& association, Ending ending) {
 
 // A replay is not late while the program is working through the others, or may be waiting in a connect.
 void Replays::OnDeadline(Association& association) {
+  if (association.is_replaying() &&
+      std::ranges::any_of(context_.resets.NodeOf(association), &Association::holds_replay))
+    return;
   if (association.is_replaying() &&
       (!context_.ownership.is_caught_up() || context_.now < last_step_ + context_.settings.claim_within))
     return;

@@ -3,22 +3,45 @@
 #include "sidecar/context.h"
 
 namespace hitless::exec {
+namespace {
+
+constexpr Duration kLookForEndOfReset = 50ms;  // of an association, which its node then no longer waits for
+
+}  // namespace
 
 // A Reset ends the UE connections, and a replay has the opening. Neither makes up for another message, such as a
-// warning.
-bool Resets::Settles(const Association& association, Protocol protocol, ByteView message) const {
+// warning. The checkpoint binds the successor to that Reset, whatever its own options.
+bool Resets::Settles(Association& association, Protocol protocol, ByteView message, bool is_transcribed) const {
   if (!IsRan(protocol) || !IsRan(association.transcript.protocol())) return false;
   if (context_.settings.on_succession == OnSuccession::kKeep) return false;
-  return UeConnectionOf(protocol, message).role != UeConnection::Role::kNone || !IsOpaqueTraffic(protocol, message);
+  if (UeConnectionOf(protocol, message).role == UeConnection::Role::kNone) return is_transcribed;
+  association.dues.transcript_changed |= association.transcript.CountOnReset();
+  return true;
+}
+
+void Resets::OnResumed() {
+  nodes_ = {};
+  inherited_.clear();
+  awaited_.clear();
 }
 
 bool Resets::Inherit(Association& association) {
-  const OnSuccession policy = context_.settings.on_succession;
-  if (policy == OnSuccession::kKeep) return true;
   const Transcript& transcript = association.transcript;
+  OnSuccession policy = context_.settings.on_succession;
+  if (policy == OnSuccession::kKeep) {
+    if (!transcript.counts_on_reset()) return true;
+    context_.complaints.Add(
+        "The predecessor ran without --on-succession keep, and may not have finished its messages about UEs. So its "
+        "radio nodes are reset once more.");
+    policy = OnSuccession::kReset;
+  }
   const Protocol protocol = transcript.protocol();
-  if (IsRan(protocol) && (transcript.HasSession() || transcript.overflowed()))
+  if (IsRan(protocol) && (transcript.HasSession() || transcript.overflowed())) {
     association.reset.emplace(protocol, transcript);
+    inherited_.push_back(association.shared_from_this());
+    nodes_.Enter(association, transcript);
+    awaited_.emplace(&association, Awaited{.due = due_ = kLongAgo});
+  }
   association.is_unidentified = protocol == Protocol::kNone;
   if (policy == OnSuccession::kReset && (protocol != Protocol::kUnreplayable || context_.settings.replay)) return true;
   if (!association.is_ending()) ++context_.counters.associations_closed;
@@ -30,18 +53,23 @@ bool Resets::Inherit(Association& association) {
 }
 
 void Resets::Begin(Association& association) {
-  if (!association.reset || association.is_ending() || !context_.succession.is_owner()) return;
-  ++context_.counters.resets_sent;
-  SendDue(association);
-  awaited_.emplace(association.shared_from_this(), context_.now + Reset::kAcknowledgedWithin);
+  if (association.reset) Wake(association);
+}
+
+void Resets::Wake(Association& association) {
+  if (const auto found = awaited_.find(&association); found != awaited_.end()) found->second.due = due_ = kLongAgo;
 }
 
 void Resets::SendDue(Association& association) {
   if (!association.socket || association.is_ending() || context_.succession.is_over()) return;
+  if (!association.reset->has_due()) return;
   for (Letter& letter : association.reset->TakeDue()) {
     letter.stream = std::min<uint16_t>(letter.stream, association.up.outbound_streams - 1);
+    context_.counters.resets_sent += letter.payload == ResetOfAll(association.transcript.protocol()) ? 1 : 0;
     context_.outflow.SendOwn(association, std::move(letter));
   }
+  if (const auto found = awaited_.find(&association); found != awaited_.end())
+    found->second.sent_at = context_.commits.Hasten();
 }
 
 void Resets::OnArrival(Association& association, const client::Message& message) {
@@ -49,9 +77,12 @@ void Resets::OnArrival(Association& association, const client::Message& message)
   if (!IsRan(association.transcript.protocol())) return;
   association.dues.transcript_changed |= association.transcript.OnArrival(message.payload, message.name.tsn);
   if (!association.reset) return;
-  const bool held_replay = association.holds_replay();
   association.reset->OnArrival(message.payload, message.name.tsn);
-  if (held_replay && !association.holds_replay()) context_.replays.Resume(association);
+  if (association.reset->failure() && !association.is_ending()) return Close(association, association.reset->failure());
+  if (!association.reset->is_awaited()) return;
+  // A backlog that follows the acknowledgement in the same turn must not be taken for one that is in its way.
+  if (association.reset->TakeChanged()) Advance(association);
+  Wake(association);
 }
 
 // No opening is on record: the predecessor has read nothing, or its sidecar did not know the protocol.
@@ -68,16 +99,22 @@ void Resets::Identify(Association& association, const client::Message& message) 
 bool Resets::Admits(const Association& association) const {
   if (!association.reset || association.is_ending() || association.waiting.size() > Reset::kMostWaiting) return true;
   const auto* const message = association.waiting.front().As<client::Message>();
-  return !message || !association.reset->IsUndecided(message->payload);
+  return !message || !association.reset->IsUndecided(message->payload, message->name.tsn);
 }
 
 bool Resets::Withholds(Association& association, client::Message& message) {
-  if (!association.reset || association.reset->Admits(message.payload, message.stream, message.name.tsn)) return false;
-  SendDue(association);
-  if (Classify(association.transcript.protocol(), message.payload).kind == Move::Kind::kResetAcknowledge) return true;
-  ++context_.counters.messages_voided;
-  context_.receipts.KeepCopy(association, message);
-  return true;
+  if (!association.reset) return false;
+  const Reset::Fate fate = association.reset->Judge(message.payload, message.stream, message.name.tsn);
+  if (fate == Reset::Fate::kRefused) {
+    Log("{} has been reset, so a message about a UE could now reach another subscriber, and is not fed back.",
+        association.Describe());
+    context_.aside.Add(association, message, Reason::kUnread);
+  } else if (fate == Reset::Fate::kVoid) {
+    ++context_.counters.messages_voided;
+    context_.receipts.KeepCopy(association, message);
+    SendDue(association);
+  }
+  return fate != Reset::Fate::kDelivered;
 }
 
 void Resets::Close(Association& association, std::string_view why) {
@@ -90,27 +127,76 @@ void Resets::Close(Association& association, std::string_view why) {
   context_.replays.GiveUp(association, Ending::kShutdown);
 }
 
-// An acknowledgement may lie behind the backlog, and none is on its way while the pair is stalled.
-void Resets::Tick() {
-  const bool is_held_up = !context_.ownership.is_caught_up() || context_.commits.is_pair_stalled();
-  for (auto& [association, deadline] : std::exchange(awaited_, {})) {
-    if (!association->reset->is_awaited() || !association->socket || association->forgotten) continue;
-    if (association->down) {
-      context_.replays.Resume(*association);
-    } else if (is_held_up || context_.now < deadline) {
-      awaited_.emplace(association, is_held_up ? context_.now + Reset::kAcknowledgedWithin : deadline);
-    } else {
-      OnOverdue(*association);
+// What a program has written is at the gateway only once its commit is accepted.
+std::optional<bool> Resets::IsConfirmed(Association& association, Commits::Mark sent_at) {
+  if (!context_.commits.IsAccepted(sent_at) || !association.dues.writes.empty()) return std::nullopt;
+  client::Figures figures;
+  const client::Status status = context_.gateway()->Inspect(association.up.association, figures, 0s);
+  association.has_open_inspection = status == client::Status::kTimedOut;
+  return status == client::Status::kOk ? std::optional(figures.queued_bytes == 0) : std::nullopt;
+}
+
+// Takes its node through all the rounds that are over.
+void Resets::Advance(Association& association) {
+  const std::vector<Association*> node = NodeOf(association);
+  for (bool has_advanced = true; has_advanced;) {
+    std::vector<Reset*> resets;
+    for (Association* const each : node) {
+      if (!each->is_ending() && each->reset->is_awaited()) resets.push_back(&*each->reset);
     }
+    has_advanced = Reset::Advance(resets);
+    for (Association* const each : has_advanced ? node : std::vector<Association*>()) Wake(*each);
   }
 }
 
-void Resets::OnOverdue(Association& association) {
-  ++context_.counters.resets_ignored;
-  if (association.reset->is_from_node()) return Close(association, "has not acknowledged the Reset");
-  Log("{} has not acknowledged the Reset. Each of its old UEs is released when it next sends.", association.Describe());
-  association.reset->TakeForIgnored();
-  context_.inflow.Pump(association);
+// An acknowledgement may lie behind the backlog, and none is on its way while the pair is stalled.
+// Returns whether the association needs a further step.
+bool Resets::Step(Association& association, Awaited& awaited) {
+  Reset& reset = *association.reset;
+  const bool is_held_up = !context_.ownership.is_caught_up() || context_.commits.is_pair_stalled();
+  const auto inspect = [&] { return IsConfirmed(association, awaited.sent_at); };
+  SendDue(association);
+  awaited.due = context_.now + kLookForEndOfReset;
+  if (!association.is_ending()) {
+    const uint32_t open = association.transcript.open_resets();
+    awaited.due = std::min(awaited.due, reset.Step(context_.now, is_held_up, inspect, association.transcript));
+    association.dues.transcript_changed |= association.transcript.open_resets() != open;
+    if (reset.failure()) Close(association, reset.failure());
+  }
+  Advance(association);
+  if (!association.holds_replay() && std::exchange(awaited.holds_replay, false)) context_.replays.Resume(association);
+  MakeRoom(association);
+  context_.inflow.PumpInParts(association);
+  if (reset.is_awaited() && !association.is_ending()) return true;
+  if (awaited.due == kLongAgo) return true;  // It has only just ended.
+  context_.counters.resets_ignored += reset.failure() || reset.is_ignored() ? 1 : 0;
+  if (reset.is_ignored())
+    Log("{} has not acknowledged the Reset. Each of its old UEs is released when it next sends.",
+        association.Describe());
+  return false;
+}
+
+// A node may read nothing until it can send again, and the replay waits for that node.
+void Resets::MakeRoom(Association& association) {
+  while (association.holds_replay() && association.waiting.size() > Reset::kMostWaiting) {
+    const size_t before = association.waiting.size();
+    const auto* const message = association.waiting.front().As<client::Message>();
+    if (!message || !association.reset->Withholds(message->payload, message->name.tsn)) return;
+    context_.inflow.Pump(association, /*at_once=*/true, 1);
+    if (association.waiting.size() == before) return;
+  }
+}
+
+Instant Resets::Turn() {
+  if (awaited_.empty() || !context_.can_commit() || context_.succession.is_over()) return kNever;
+  if (context_.now < due_) return due_;
+  for (auto each = awaited_.begin(); each != awaited_.end();) {
+    auto& [association, awaited] = *each;
+    each = awaited.due > context_.now || Step(*association, awaited) ? std::next(each) : awaited_.erase(each);
+  }
+  due_ = kNever;
+  for (const auto& [association, awaited] : awaited_) due_ = std::min(due_, awaited.due);
+  return due_ = std::max(due_, context_.now);
 }
 
 }  // namespace hitless::exec

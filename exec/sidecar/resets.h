@@ -2,7 +2,8 @@
 
 #include <map>
 
-#include "sidecar/association.h"
+#include "replay/radio_nodes.h"
+#include "sidecar/commits.h"
 
 namespace hitless::exec {
 
@@ -15,26 +16,46 @@ class Resets {
   explicit Resets(Context& context) : context_(context) {}
 
   // Whether a succession voids this read, so that it is neither listed nor given again.
-  bool Settles(const Association& association, Protocol protocol, ByteView message) const;
+  bool Settles(Association& association, Protocol protocol, ByteView message, bool is_transcribed) const;
 
+  void OnResumed();
   // Returns false if the association is to be closed.
   bool Inherit(Association& association);
-  // Once the program has it, and before that can write to it.
-  void Begin(Association& association);
+  void Begin(Association& association);  // once the program has it
   void OnArrival(Association& association, const client::Message& message);
   bool Admits(const Association& association) const;  // its next event
   // Whether the message is kept from the program, in its turn.
   bool Withholds(Association& association, client::Message& message);
   void Close(Association& association, std::string_view why);
-  void Tick();
+  Instant Turn();
+  // The inherited associations that are reset together with this one, and itself.
+  std::vector<Association*> NodeOf(Association& association) const { return nodes_.With(association); }
 
  private:
+  struct Awaited {
+    Instant due;
+    Commits::Mark sent_at = 0;
+    bool holds_replay = true;
+  };
+  struct IsOlder {
+    bool operator()(const Association* one, const Association* other) const {
+      return one->up.association < other->up.association;
+    }
+  };
+
   void Identify(Association& association, const client::Message& message);
   void SendDue(Association& association);
-  void OnOverdue(Association& association);
+  void Wake(Association& association);
+  void Advance(Association& association);
+  bool Step(Association& association, Awaited& awaited);
+  void MakeRoom(Association& association);
+  std::optional<bool> IsConfirmed(Association& association, Commits::Mark sent_at);
 
   Context& context_;
-  std::map<AssociationRef, Instant> awaited_;  // acknowledgements, with their deadlines
+  std::vector<AssociationRef> inherited_;  // with a Reset. It keeps those of the next two alive.
+  RadioNodes<Association> nodes_;
+  std::map<Association*, Awaited, IsOlder> awaited_;
+  Instant due_ = kNever;  // the earliest of those
 };
 
 }  // namespace hitless::exec

@@ -117,9 +117,9 @@ Instant Stack::Turn() {
   if (context_.now >= next_tick_) Tick();
   const Instant closes_due = context_.closes.Turn();
   const Instant commit_due = context_.commits.Turn();
-  const Instant due =
-      std::min({next_tick_, closes_due, commit_due, context_.replays.Turn(), context_.ownership.Turn(),
-                context_.aside.Turn(), PaceGateway(), context_.inflow.PumpBacklogs(), AtPresent().inflow.Feed()});
+  const Instant due = std::min({next_tick_, closes_due, commit_due, context_.resets.Turn(), context_.replays.Turn(),
+                                context_.ownership.Turn(), context_.aside.Turn(), PaceGateway(),
+                                context_.inflow.PumpBacklogs(), AtPresent().inflow.Feed()});
   const bool has_more = !context_.sockets.readable.empty() || context_.commits.has_news();
   context_.sockets.WakePollers();
   context_.counters.reads_open = context_.receipts.open().all().size();
@@ -141,7 +141,6 @@ void Stack::Tick() {
   if (!is_owner()) return;
   context_.uplink->Retry();
   context_.replays.Tick();
-  context_.resets.Tick();
   context_.lifecycle.Tick();
 }
 

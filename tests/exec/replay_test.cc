@@ -425,14 +425,69 @@ TEST_F(Succession, NgSetupIsFollowedByTheUpdatesThatStillCount) {
   EXPECT_EQ(Replayed(), Messages{setup});
 }
 
-TEST_F(Succession, NgapRequestThatDrewAnErrorIndicationIsNotReplayed) {
+TEST_F(Succession, NgapSetupThatDrewAnErrorIndicationIsNotReplayed) {
   protocol = Protocol::kNgap;
   const Bytes error = Ngap(0, 9, {15}), setup = Ngap(0, 21, {27});
-  Asks(kPeer, Ngap(0, 35, {82}), error);
   Asks(kPeer, Ngap(0, 21, {82}), error);
   Asks(kPeer, setup, Ngap(1, 21));
   EXPECT_EQ(Replayed(), Messages{setup});
   EXPECT_TRUE(IsOpaqueTraffic(protocol, error));
+}
+
+TEST_F(Succession, NgapUpdateOutlastsAnErrorIndicationAboutSomethingElse) {
+  protocol = Protocol::kNgap;
+  const Bytes update = Ngap(0, 35, {102});
+  Asks(kPeer, Ngap(0, 21, {27}), Ngap(1, 21));
+  Says(kPeer, update);
+  Says(kProgram, Ngap(0, 9, {10, 85, 15}));
+  Says(kProgram, Ngap(0, 9, {15}));
+  EXPECT_TRUE(transcript.Holds(update));
+}
+
+TEST_F(Succession, OverloadThatHasEndedIsNotReplayedThoughAnUpdateCameBetween) {
+  protocol = Protocol::kNgap;
+  const Bytes start = Ngap(0, 22), stop = Ngap(0, 23);
+  Asks(kProgram, Ngap(0, 21), Ngap(1, 21));
+  Says(kPeer, start);
+  Asks(kPeer, Ngap(0, 0, {86}), Ngap(1, 0));
+  Says(kPeer, stop);
+  EXPECT_FALSE(transcript.Holds(start));
+}
+
+TEST_F(Succession, RequestIsNotCountedBesideTheOneThatItReplaces) {
+  protocol = Protocol::kNgap;
+  const Bytes setup = Ngap(0, 21, {102}, 4500), update = Ngap(0, 35, {102}, 2801);
+  Asks(kPeer, setup, Ngap(1, 21));
+  Asks(kPeer, setup, Ngap(1, 21));
+  Asks(kPeer, Ngap(0, 35, {102}, 2800), Ngap(1, 35));
+  Asks(kPeer, update, Ngap(1, 35));
+  EXPECT_EQ(Replayed(), (Messages{setup, update}));
+  Asks(kPeer, Ngap(0, 35, {102}, 2802), Ngap(2, 35));
+  EXPECT_TRUE(transcript.overflowed()) << "What the rejected request would have replaced is gone.";
+}
+
+TEST_F(Succession, OnlyWhatIsReplayedCountsAsTaken) {
+  const auto is_taken = [&](const Bytes& message) {
+    return transcript.Observe(protocol, kPeer, message, 0, 0).is_taken;
+  };
+  EXPECT_TRUE(is_taken(kUp));
+  for (const uint16_t type : {0x0000, 0x0001, 0x0201, 0x0202, 0x0203, 0x0204, 0x0205, 0x0304})
+    EXPECT_FALSE(is_taken(M3ua(type))) << type;
+  protocol = Protocol::kNgap;
+  transcript = {};
+  EXPECT_TRUE(is_taken(Ngap(0, 21)));
+  EXPECT_FALSE(is_taken(Ngap(0, 20)));
+  EXPECT_FALSE(is_taken(Ngap(0, 35, {102}, Transcript::kMaxSize)));
+}
+
+TEST_F(Succession, FullCheckpointOfVersion3Opens) {
+  protocol = Protocol::kNgap;
+  Asks(kPeer, Ngap(0, 21, {102}, 1000), Ngap(1, 21));
+  const size_t room = Transcript::kMaxSize - ReadMark::kSpanSize - transcript.Save().size();
+  transcript = {};
+  Asks(kPeer, Ngap(0, 21, {102}, 1000 + room), Ngap(1, 21));
+  EXPECT_EQ(Replayed().size(), 1);
+  EXPECT_EQ(Transcript::Restore(Transcript().Save()).Save(), Bytes{});
 }
 
 TEST_F(Succession, NewNgSetupErasesTheOtherSidesUpdatesToo) {

@@ -4,26 +4,14 @@
 
 #include <random>
 
+#include "ngap.h"
+#include "replay/replay.h"
+
 namespace hitless::exec {
 namespace {
 
 using enum Party;
-constexpr Protocol kNgap = Protocol::kNgap;
-constexpr uint8_t kSetup = 21, kReset = 20, kInitial = 15, kUplink = 46, kRelease = 41, kError = 9, kOverloadStart = 22;
-
-Bytes Pdu(uint8_t choice, uint8_t procedure, const std::vector<std::pair<uint8_t, Bytes>>& elements = {}) {
-  Bytes message = {static_cast<uint8_t>(choice << 5), procedure, 0, 0, 0, 0, static_cast<uint8_t>(elements.size())};
-  for (const auto& [identifier, value] : elements) {
-    Append(message, Bytes{0, identifier, 0, static_cast<uint8_t>(value.size())});
-    Append(message, value);
-  }
-  message[3] = message.size() - 4;
-  return message;
-}
-
-Bytes Opening(uint8_t ue) { return Pdu(0, kInitial, {{85, {0, ue}}}); }
-Bytes About(uint8_t ue, uint8_t procedure = kUplink) { return Pdu(0, procedure, {{10, {0, 1}}, {85, {0, ue}}}); }
-const Bytes kAcknowledgement = Pdu(1, kReset);
+using Messages = std::vector<Bytes>;
 
 class ResetTest : public ::testing::Test {
  protected:
@@ -33,26 +21,135 @@ class ResetTest : public ::testing::Test {
   }
 
   void Observe(Party from, const Bytes& message) { transcript.Observe(kNgap, from, message, 60, 0); }
-  // Returns what the successor sends at once.
-  std::vector<Bytes> Succeed() {
+  // Returns what the successor sends at first.
+  Messages Succeed() {
     transcript = Transcript::Restore(transcript.Save());
     reset.emplace(kNgap, transcript);
-    return Sent();
+    return Run(10ms);
   }
-  std::vector<Bytes> Sent() {
-    std::vector<Bytes> sent;
-    for (Letter& letter : reset->TakeDue()) Observe(kProgram, sent.emplace_back(std::move(letter.payload)));
+  // Returns what is sent in that time.
+  Messages Run(Duration duration) {
+    Messages sent;
+    for (const Instant end = now + duration; now < end; now += 1ms) {
+      const auto inspect = [&] { return std::optional(is_confirmed); };
+      reset->Step(now, /*is_held_up=*/false, inspect, transcript);
+      while (reset->is_awaited() && Reset::Advance(std::array{&*reset})) {
+      }
+      for (Letter& letter : reset->TakeDue()) Observe(kProgram, sent.emplace_back(std::move(letter.payload)));
+    }
     return sent;
   }
-  bool Passes(Bytes message, uint64_t tsn) {
-    transcript.OnArrival(message, tsn);
-    reset->OnArrival(message, tsn);
-    return reset->Admits(message, 1, tsn);
+  Messages Sent() { return Run(1ms); }
+  void Arrive(const Bytes& message, uint64_t tsn) {
+    transcript.OnArrival(message, kFirstTsn + tsn);
+    reset->OnArrival(message, kFirstTsn + tsn);
+    while (reset->is_awaited() && Reset::Advance(std::array{&*reset})) {
+    }
+  }
+  bool Admits(Bytes message, uint64_t tsn) {
+    return reset->Judge(message, 1, kFirstTsn + tsn) == Reset::Fate::kDelivered;
+  }
+  bool Passes(const Bytes& message, uint64_t tsn) {
+    Arrive(message, tsn);
+    return Admits(message, tsn);
+  }
+  void Ignore() {
+    ASSERT_EQ(Run(4s), Messages{kProbe});
+    Arrive(kProbesAnswer, 9);
+    Run(1s);
+    ASSERT_TRUE(reset->is_ignored());
   }
 
+  Instant now{1s};
+  bool is_confirmed = true;  // All that has been sent is.
   Transcript transcript;
   std::optional<Reset> reset;
 };
+
+TEST_F(ResetTest, ItLeavesOnlyWhenThePeerHasAllEarlierSends) {
+  is_confirmed = false;
+  EXPECT_EQ(Succeed(), Messages{});
+  EXPECT_EQ(Run(60s), Messages{});
+  EXPECT_TRUE(reset->holds_replay());
+  is_confirmed = true;
+  EXPECT_EQ(Run(100ms), Messages{ResetOfAll(kNgap)});
+  EXPECT_FALSE(reset->holds_replay());
+}
+
+TEST_F(ResetTest, TimeCountsOnlyOnceItHasReachedThePeer) {
+  reset.emplace(kNgap, transcript);
+  while (Sent().empty()) {
+  }
+  is_confirmed = false;
+  Arrive(Opening(1), 10);
+  EXPECT_EQ(Run(60s), Messages{});
+  EXPECT_TRUE(reset->IsUndecided(Opening(1), kFirstTsn + 10));
+}
+
+TEST_F(ResetTest, ANodeThatIsPausedIsNotTakenToIgnoreIt) {
+  Succeed();
+  Run(60s);
+  Arrive(Opening(1), 10);
+  Run(1s);
+  EXPECT_TRUE(reset->IsUndecided(Opening(1), kFirstTsn + 10));
+  EXPECT_FALSE(Passes(kAcknowledgement, 11));
+  EXPECT_FALSE(Admits(Opening(1), 10));
+  EXPECT_FALSE(Passes(kProbesAnswer, 12));
+  EXPECT_TRUE(Passes(Opening(1), 13));
+  EXPECT_TRUE(Passes(kProbesAnswer, 14)) << "That one is the program's.";
+}
+
+TEST_F(ResetTest, ANodeThatAnswersNothingIsServedButNotWhatHasWaitedForTheReset) {
+  Succeed();
+  Arrive(Opening(1), 10);
+  Run(4s);
+  Arrive(Opening(2), 11);
+  Run(4s);
+  EXPECT_FALSE(Admits(Opening(1), 10));
+  EXPECT_TRUE(Admits(Opening(2), 11));
+}
+
+TEST_F(ResetTest, AnAcknowledgementThatEndsConnectionsOfTheProgramEndsTheAssociation) {
+  Succeed();
+  Ignore();
+  EXPECT_TRUE(Passes(Opening(1), 10));
+  EXPECT_FALSE(reset->failure());
+  Arrive(kAcknowledgement, 11);
+  EXPECT_TRUE(reset->failure());
+}
+
+TEST_F(ResetTest, AResetThatWasNeverAnsweredDoesNotCountForEver) {
+  Observe(kProgram, Pdu(0, kReset, {{88, {0x40, 0, 0x40, 1}}}));
+  Succeed();
+  Arrive(Opening(1), 10);
+  Arrive(kAcknowledgement, 11);
+  Arrive(Opening(1), 12);
+  EXPECT_EQ(Run(600ms), Messages{kProbe});
+  Arrive(kProbesAnswer, 13);
+  Run(600ms);
+  EXPECT_FALSE(Admits(Opening(1), 10));
+  EXPECT_TRUE(Admits(Opening(1), 12));
+  EXPECT_EQ(transcript.open_resets(), 0);
+}
+
+TEST_F(ResetTest, AMessageAboutAUeThatIsFedBackIsRefusedAndAnyOtherIsDelivered) {
+  Succeed();
+  Arrive(kAcknowledgement, 10);
+  Bytes opening = Opening(1), acknowledgement = kAcknowledgement;
+  EXPECT_EQ(reset->Judge(opening, 1, /*tsn=*/1), Reset::Fate::kRefused);
+  EXPECT_EQ(reset->Judge(acknowledgement, 0, /*tsn=*/2), Reset::Fate::kDelivered);
+}
+
+// Its fields were the protocol, who is the node, the stage, two of acknowledgements, the line, the UEs and what is due.
+TEST_F(ResetTest, OneThatVersion3HasStoredGoesOn) {
+  Bytes stored;
+  Encoder{stored}(kNgap, false, uint8_t{0}, uint32_t{1}, uint64_t{0}, UINT64_MAX, uint32_t{0}, uint32_t{0});
+  ASSERT_TRUE(DecodeFields(stored, reset.emplace()));
+  EXPECT_EQ(Run(1s), Messages{});
+  EXPECT_FALSE(Passes(Opening(1), 10));
+  EXPECT_FALSE(Passes(kAcknowledgement, 11));
+  EXPECT_TRUE(Passes(Opening(1), 12));
+}
 
 TEST_F(ResetTest, AMessageThatTheAcknowledgementHasOvertakenIsVoid) {
   Succeed();
@@ -64,10 +161,10 @@ TEST_F(ResetTest, AMessageThatTheAcknowledgementHasOvertakenIsVoid) {
 TEST_F(ResetTest, AMessageThatHasOvertakenTheAcknowledgementWaitsAndCounts) {
   Succeed();
   Bytes opening = Opening(2);
-  EXPECT_TRUE(reset->IsUndecided(opening));
-  reset->OnArrival(kAcknowledgement, 11);
-  EXPECT_FALSE(reset->IsUndecided(opening));
-  EXPECT_TRUE(reset->Admits(opening, 1, 12));
+  EXPECT_TRUE(reset->IsUndecided(opening, kFirstTsn + 12));
+  Arrive(kAcknowledgement, 11);
+  EXPECT_FALSE(reset->IsUndecided(opening, kFirstTsn + 12));
+  EXPECT_TRUE(Admits(opening, 12));
 }
 
 TEST_F(ResetTest, AnAcknowledgementThatAPredecessorHasCountedIsNotTakenForOurs) {
@@ -102,19 +199,25 @@ TEST_F(ResetTest, ANewSetupEndsItAndALateAcknowledgementVoidsNothing) {
 TEST_F(ResetTest, ACrossingResetOfThePeerNamesNoOldUe) {
   Succeed();
   Bytes partial = Pdu(0, kReset, {{88, {0x40, 0, 0x40, 1}}});
-  EXPECT_TRUE(reset->Admits(partial, 0, 10));
+  EXPECT_EQ(reset->Judge(partial, 0, kFirstTsn + 10), Reset::Fate::kDelivered);
   EXPECT_EQ(partial, ResetOfAll(kNgap));
 }
 
 TEST_F(ResetTest, APredecessorsOverloadIsEndedOnce) {
   Observe(kProgram, Pdu(0, kOverloadStart));
-  EXPECT_EQ(Succeed(), (std::vector{ResetOfAll(kNgap), OverloadStop(kNgap)}));
-  EXPECT_EQ(Succeed(), std::vector<Bytes>{ResetOfAll(kNgap)});
+  for (const Messages& expected : {Messages{OverloadStop(kNgap)}, Messages{}}) {
+    Replay replay(transcript);
+    replay.OnWritten(Pdu(1, kSetup));
+    replay.EndQuiet();
+    Messages sent;
+    for (Letter& letter : replay.TakeNews()) Observe(kProgram, sent.emplace_back(std::move(letter.payload)));
+    EXPECT_EQ(sent, expected);
+  }
 }
 
 TEST_F(ResetTest, IfItIsIgnoredAConnectionCountsFromItsOpeningToItsRelease) {
   Succeed();
-  reset->TakeForIgnored();
+  Ignore();
   EXPECT_TRUE(Passes(Opening(2), 10));
   EXPECT_TRUE(Passes(About(2), 11));
   EXPECT_TRUE(Passes(About(2, kRelease), 12));
@@ -145,7 +248,7 @@ TEST_F(ResetTest, AMessageInFragmentsIsKnownByItsFirstElements) {
 
 TEST_F(ResetTest, DamagedMessagesBringOnlyWellFormedReleases) {
   Succeed();
-  reset->TakeForIgnored();
+  Ignore();
   std::mt19937 random(1);
   size_t releases = 0;
   for (uint64_t tsn = 10; tsn < 100'000; ++tsn) {

@@ -102,6 +102,7 @@ def test_a_successor_reads_nothing_about_a_ue_from_before_its_reset(
     second.stop()
     assert "messages_voided=4" in second.log()
     assert not peer.of(hitless.Down) and aside.payloads() == []
+    assert {ran.about(1), ran.opening(2), ran.about(3), ran.opening(4)} <= {*aside.in_doubt()}
 
 
 @pytest.mark.parametrize("contract", [(), BY_CALL], ids=["none", "call"])
@@ -152,16 +153,6 @@ def test_the_messages_of_an_association_that_has_ended_are_void_too(run: Run, pe
     peer.client.shutdown(node.link)
     assert has_shut_down(peer)
     assert reads_through(run(NGAP.core), pdu(0, 48)) == [pdu(0, 21), pdu(0, 48)]
-
-
-def test_a_node_that_ignores_the_reset_is_served_and_has_its_old_ues_released(run: Run, peer: Peer, port: int) -> None:
-    node = Node(run, peer, port, NGAP)
-    node.first.stop()
-    second = run(NGAP.core)
-    node.send(NGAP.about(1), NGAP.opening(2), NGAP.about(2))
-    assert reads_through(second, NGAP.about(2)) == [pdu(0, 21), NGAP.opening(2), NGAP.about(2)]
-    release = bytes.fromhex("002900100000020072000400010001000f40018a")
-    assert peer.await_messages(3)[1:] == [NGAP.reset, release]
 
 
 @BOTH

@@ -129,7 +129,7 @@ class Bridges : public ::testing::Test, client::Transport, Random, EventLog {
   TableBudget budget_;
   SourcePorts ports_{settings, batch};
   Listing listing_{core, batch, budget_, *this};
-  Succession::Shared successions_{settings, now};
+  Succession::Shared successions_{settings, now, batch};
   Bridge::Shared shared_{settings, now,     time_,    1,      *this,    *this,  counters,
                          batch,    budget_, backends, ports_, listing_, copies, successions_};
   Association last_id_ = 0;

@@ -1,0 +1,96 @@
+"""A Reset is a barrier for the whole radio node, and nothing is dropped that it does not end."""
+
+import hitless
+import pytest
+from aside import Aside
+from lab import BY_CALL, Peer, eventually
+from test_resets import NGAP, Node, Run, pdu, reads_through
+
+PROBE = pdu(0, 0)
+
+
+@pytest.mark.parametrize("answers_probe", [True, False])
+def test_a_node_that_ignores_the_reset_is_served_and_has_its_old_ues_released(
+    run: Run, peer: Peer, port: int, answers_probe: bool
+) -> None:
+    node = Node(run, peer, port, NGAP)
+    node.first.stop()
+    second = run(NGAP.core)
+    node.send(NGAP.opening(3))
+    assert peer.await_messages(3)[1:] == [NGAP.reset, PROBE]
+    node.send(*[pdu(1, 0)] * answers_probe, NGAP.about(1), NGAP.opening(2), NGAP.about(2))
+    assert reads_through(second, NGAP.about(2)) == [pdu(0, 21), NGAP.opening(2), NGAP.about(2)]
+    assert peer.await_messages(4)[3] == bytes.fromhex("002900100000020072000400010001000f40018a")
+
+
+def test_a_node_with_two_associations_is_reset_as_one(run: Run, peer: Peer, port: int) -> None:
+    core = """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+while True:
+    message, node = ours.recvfrom(100)
+    say("read", message.hex())
+    if message[1] in (21, 35): ours.sendto(bytes([32, message[1], 0, 3, 0, 0, 0]), node)
+"""
+    first, one, other = run(core, "--replay", "ngap"), peer.connect(port), peer.connect(port)
+    setup, joining = pdu(0, 21, (27, b"node")), pdu(0, 35, (27, b"node"))
+    for count, (link, message) in enumerate([(one, setup), (other, joining)], 1):
+        peer.send(link, message)
+        peer.await_messages(count)
+    first.stop()
+    second = run(core, "--replay", "ngap")
+
+    def answer(count: int, *expected: tuple[int, bytes]) -> None:
+        peer.await_messages(count)
+        assert {(each.association, each.payload) for each in peer.of(hitless.Message)[-len(expected) :]} == {*expected}
+        for link, request in expected:
+            peer.send(link, NGAP.opening(count))
+            peer.send(link, pdu(1, request[1]))
+
+    answer(4, (one, PROBE), (other, PROBE))
+    answer(5, (other, NGAP.reset))
+    answer(6, (one, NGAP.reset))
+    answer(7, (other, PROBE))
+    for ue, link in (1, one), (2, other):
+        peer.send(link, NGAP.opening(ue))
+        reads = reads_through(second, NGAP.opening(ue))
+    assert [each for each in reads if each[1] != NGAP.initial] == [setup, joining]
+    assert [each for each in reads if each[1] == NGAP.initial] == [NGAP.opening(1), NGAP.opening(2)]
+
+
+def test_a_message_about_a_ue_that_is_fed_back_after_a_reset_stays_listed(
+    run: Run, peer: Peer, port: int, aside: Aside
+) -> None:
+    node = Node(run, peer, port, NGAP)
+    node.first.stop()
+    second = run(NGAP.core, "--retain-for", "0")
+    peer.await_messages(2)
+    node.send(NGAP.opening(1), NGAP.acknowledgement, NGAP.opening(2))
+    reads_through(second, NGAP.opening(2))
+    aside.await_payloads(1)
+    aside.command("feed", "--all")
+    eventually(lambda: "is not fed back" in second.log())
+    assert aside.await_payloads(1) == [NGAP.opening(1)] and NGAP.opening(1).hex() not in second.said("read")
+
+
+def test_a_reset_of_the_peer_needs_a_receipt(run: Run, peer: Peer, port: int, aside: Aside) -> None:
+    node = Node(run, peer, port, NGAP, *BY_CALL)
+    node.send(NGAP.reset)
+    reads_through(node.first, NGAP.reset)
+    node.first.crash()
+    assert aside.in_doubt() == [NGAP.reset]
+
+
+def test_a_successor_that_keeps_sends_the_reset_that_its_predecessor_has_counted_on(
+    run: Run, peer: Peer, port: int
+) -> None:
+    node = Node(run, peer, port, NGAP)
+    node.send(NGAP.opening(1))
+    reads_through(node.first, NGAP.opening(1))
+    node.first.crash()
+    second = run(NGAP.core, "--on-succession", "keep")
+    assert peer.await_messages(2)[1] == NGAP.reset
+    node.send(NGAP.acknowledgement, NGAP.opening(2))
+    reads_through(second, NGAP.opening(2))
+    second.stop()
+    node.send(NGAP.about(2))
+    assert reads_through(run(NGAP.core, "--on-succession", "keep"), NGAP.about(2)) and len(peer.got()) == 2

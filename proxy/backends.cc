@@ -1,3 +1,4 @@
+// Which backends there are, and which of them a peer gets. backends_health.cc says whether each lives.
 #include "proxy/backends.h"
 
 namespace hitless::proxy {
@@ -5,58 +6,83 @@ namespace {
 
 constexpr size_t kMostBackends = 256;
 
+bool IsThere(const Backend& backend) { return backend.record.mode != Mode::kRemoved || backend.is_configured; }
+
 }  // namespace
 
-void Backends::Load(ByteView stored) {
-  Backend::Record record;
-  if (!DecodeFields(stored, record)) return;
-  Backend& backend = backends_[record.settings.name];
-  backend.record = record;
-  backend.check.Inherit(now_, record.check, record.health == Health::kHealthy);
+bool Backend::IsAt(const client::Up& up) const {
+  const auto is_its = [&](const IpAddress& each) {
+    return std::ranges::count(up.peer_addresses, each.ToString()) != 0;
+  };
+  return up.peer_port == record.settings.port && std::ranges::any_of(record.settings.addresses, is_its);
 }
 
-Backend& Backends::Named(const std::string& name) {
-  return backends_.try_emplace(name, Backend{{{name}, Mode::kRemoved}}).first->second;
+void Backends::Load(Backend::Record record) {
+  Backend& backend = backends_[record.id];
+  backend.check.Inherit(now_, record.check, record.health == Health::kHealthy);
+  backend.record = std::move(record);
+  if (backend.record.is_meeting_place) meeting_place_ = &backend;
+}
+
+Backend& Backends::WithId(const std::string& id) {
+  return backends_.try_emplace(id, Backend{{.settings = {id}, .mode = Mode::kRemoved, .id = id}}).first->second;
 }
 
 void Backends::Save(Backend& backend) {
   backend.record.check = backend.check.association();
-  batch_.Put(Kind::kBackend, backend.name(), backend.record);
+  batch_.Put(Kind::kBackend, backend.id(), backend.record);
   has_news_ = true;
 }
 
-void Backends::Reconfigure() {
-  for (auto& [name, backend] : backends_) {
-    backend.is_configured = std::ranges::count(settings_.backends, name, &BackendSettings::name) != 0;
-    const bool stays = backend.is_configured || (backend.record.is_added && !settings_.ports.empty());
-    if (stays || backend.record.mode == Mode::kRemoved) continue;
-    backend.record.mode = Mode::kRemoved;
-    Save(backend);
+// It passes over one that another backend of the file has claimed already.
+Backend* Backends::FindAt(const BackendSettings& settings) {
+  for (auto& [id, backend] : backends_) {
+    if (!backend.is_configured && backend.record.settings.IsAt(settings)) return &backend;
   }
+  return nullptr;
+}
+
+Backend& Backends::Create(const BackendSettings& settings) {
+  std::string id = settings.name;
+  while (backends_.contains(id)) id += '+';
+  Backend& backend = backends_[id];
+  backend.record.id = id;
+  return backend;
+}
+
+void Backends::Reconfigure() {
+  for (auto& [id, backend] : backends_) backend.is_configured = false;
   for (const BackendSettings& configured : settings_.backends) {
-    Backend& backend = backends_[configured.name];
+    Backend* const known = FindAt(configured);
+    Backend& backend = known ? *known : Create(configured);
     backend.is_configured = true;
     if (backend.record.settings == configured && !backend.record.is_added) continue;
-    if (!backend.record.settings.IsAt(configured)) {
-      backend.check.Stop(batch_);
-      backend.record.health = Health::kUnknown;
-    }
     backend.record.settings = configured;
     backend.record.is_added = false;
     Save(backend);
   }
+  for (auto& [id, backend] : backends_) {
+    const bool is_replaced = std::ranges::count(settings_.backends, backend.name(), &BackendSettings::name) != 0;
+    const bool stays = backend.is_configured || (backend.record.is_added && !is_replaced && !settings_.ports.empty());
+    if (stays || backend.record.mode == Mode::kRemoved) continue;
+    backend.record.mode = Mode::kRemoved;
+    Save(backend);
+  }
+  if (settings_.balance == Balance::kSpread) SetMeetingPlace(nullptr);
 }
 
 std::optional<std::string> Backends::Add(const BackendSettings& added) {
-  for (const auto& [name, other] : backends_) {
-    const bool is_there = other.record.mode != Mode::kRemoved || other.is_configured || other.peers != 0;
-    if (name == added.name && is_there && other.record.settings != added)
-      return fmt::format("the pool has a backend named '{}' already, with other settings", name);
-    if (name != added.name && is_there && other.record.settings.IsAt(added))
-      return fmt::format("the backend '{}' has that address and port already", name);
+  Backend* known = nullptr;
+  for (auto& [id, other] : backends_) {
+    const bool is_at_it = other.record.settings.IsAt(added), has_name = other.name() == added.name;
+    if (IsThere(other) && has_name && other.record.settings != added)
+      return fmt::format("the pool has a backend named '{}' already, with other settings", other.name());
+    if (IsThere(other) && !has_name && is_at_it)
+      return fmt::format("the backend '{}' has that address and port already", other.name());
+    if (is_at_it && (!known || IsThere(other))) known = &other;
   }
-  if (backends_.size() >= kMostBackends) return fmt::format("a pool has at most {} backends", kMostBackends);
-  Backend& backend = backends_[added.name];
+  if (!known && backends_.size() >= kMostBackends) return fmt::format("a pool has at most {} backends", kMostBackends);
+  Backend& backend = known ? *known : Create(added);
   backend.record.settings = added;
   backend.record.mode = Mode::kServing;
   backend.record.is_added = !backend.is_configured;
@@ -67,92 +93,71 @@ std::optional<std::string> Backends::Add(const BackendSettings& added) {
 std::optional<std::string> Backends::Execute(const Command& command) {
   using enum Command::Kind;
   if (command.kind == kAdd) return Add(command.backend);
-  const auto found = backends_.find(command.backend.name);
-  if (found == backends_.end() || found->second.record.settings.addresses.empty())
+  Backend* named = nullptr;  // One that is being removed may still have the name of its replacement.
+  for (auto& [id, each] : backends_) {
+    if (each.name() == command.backend.name && (!named || IsThere(each))) named = &each;
+  }
+  if (!named || named->record.settings.addresses.empty())
     return fmt::format("the pool '{}' has no backend named '{}'", settings_.name, command.backend.name);
-  Backend& backend = found->second;
-  if (command.kind == kResume) return Add(BackendSettings(backend.record.settings));
+  if (command.kind == kResume) return Add(BackendSettings(named->record.settings));
   const Mode asked = command.kind == kDrain   ? Mode::kDraining
                      : command.kind == kEmpty ? Mode::kEmptying
                                               : Mode::kRemoved;
-  backend.record.mode = std::max(backend.record.mode, asked);
-  Save(backend);
+  named->record.mode = std::max(named->record.mode, asked);
+  Save(*named);
   return std::nullopt;
 }
 
-Backend* Backends::Choose(const std::string& former) {
-  const bool spreads = settings_.balance == Balance::kSpread;
-  if (const auto found = backends_.find(former); spreads && found != backends_.end() && found->second.takes_peers())
-    return &found->second;
+Backend* Backends::ChooseToSpread(const std::string& former, const std::string& shunned) {
   const auto is_better = [&](const Backend& one, const Backend& other) {
-    const uint64_t weight = one.record.settings.weight, other_weight = other.record.settings.weight;
-    if (spreads) return (one.peers + 1) * other_weight < (other.peers + 1) * weight;
-    return std::tuple(one.peers, one.name() == former, weight) >
-           std::tuple(other.peers, other.name() == former, other_weight);
+    const uint64_t load = (one.peers + 1) * other.record.settings.weight;
+    const uint64_t other_load = (other.peers + 1) * one.record.settings.weight;
+    return std::tuple(one.id() == shunned, one.id() != former, load) <
+           std::tuple(other.id() == shunned, other.id() != former, other_load);
   };
   Backend* best = nullptr;
-  for (auto& [name, backend] : backends_) {
+  for (auto& [id, backend] : backends_) {
     if (backend.takes_peers() && (!best || is_better(backend, *best))) best = &backend;
   }
   return best;
+}
+
+Backend* Backends::ChooseMeetingPlace(const std::string& former) {
+  const auto rank = [&](const Backend& backend) {
+    return std::tuple(backend.record.is_meeting_place, backend.legs_together, backend.id() == former,
+                      backend.record.settings.weight);
+  };
+  Backend* best = nullptr;
+  for (auto& [id, backend] : backends_) {
+    const bool keeps_them = backend.legs_together != 0 && !backend.sheds_peers() && !backend.is_given_up;
+    if ((backend.takes_peers() || keeps_them) && (!best || rank(backend) > rank(*best))) best = &backend;
+  }
+  if (best) SetMeetingPlace(best);
+  return best;
+}
+
+void Backends::SetMeetingPlace(Backend* backend) {
+  Backend* const former = std::exchange(meeting_place_, backend);
+  if (former == backend) return;
+  for (Backend* const each : {former, backend}) {
+    if (!each) continue;
+    each->record.is_meeting_place = each == backend;
+    Save(*each);
+  }
 }
 
 bool Backends::takes_peers() const {
   return std::ranges::any_of(backends_, [](const auto& each) { return each.second.takes_peers(); });
 }
 
-// One association can fail by bad luck. So a backend whose messages still come is not given up for dead.
-void Backends::Note(Backend& backend, std::optional<Health> health) {
-  if (!health) return;
-  has_news_ = true;
-  if (health == Health::kSilent && now_ >= backend.check.heard_at + settings_.dead_after / 2) backend.died_at = now_;
-  if (std::exchange(backend.record.health, *health) == *health) return;
-  Save(backend);
-  const bool is_up = health == Health::kHealthy;
-  log_.Write(is_up ? Severity::kInfo : Severity::kWarning, is_up ? "backend_up" : "backend_down",
-             fmt::format("The backend '{}' of the pool '{}' {}.", backend.name(), settings_.name,
-                         is_up                       ? "is healthy"
-                         : health == Health::kSilent ? "does not answer"
-                                                     : "refuses associations"));
+bool Backends::HasOneAt(const client::Up& up) const {
+  return std::ranges::any_of(backends_, [&](const auto& each) { return each.second.IsAt(up); });
 }
 
-bool Backends::Watches(Association association) const {
-  return std::ranges::any_of(backends_,
-                             [&](const auto& each) { return each.second.check.association() == association; });
-}
-
-bool Backends::OnUp(const client::Up& up) {
-  for (auto& [name, backend] : backends_) {
-    if (!backend.check.Awaits(up.context)) continue;
-    Note(backend, backend.check.OnUp(now_, up.association, batch_));
-    return true;
+void Backends::GiveTurns(const std::function<void(Backend&, Association)>& give) {
+  for (auto& [id, backend] : backends_) {
+    while (const Association peer = backend.pace.TakeTurn(now_)) give(backend, peer);
   }
-  return false;
-}
-
-bool Backends::OnAnswered(const client::Answered& answered) {
-  for (auto& [name, backend] : backends_) {
-    if (!backend.check.Awaits(answered.context)) continue;
-    Note(backend, backend.check.OnAnswered(now_, answered.answer));
-    return true;
-  }
-  return false;
-}
-
-bool Backends::OnDown(const client::Down& down) {
-  for (auto& [name, backend] : backends_) {
-    if (backend.check.association() != down.association) continue;
-    Note(backend, backend.check.OnDown(now_, down));
-    return true;
-  }
-  return false;
-}
-
-// It gets no peers until its own check has succeeded again. That alone decides whether it is dead.
-void Backends::OnFailedDial(Backend& backend) {
-  constexpr Duration kRest = 500ms;
-  if (backend.record.health == Health::kHealthy) Note(backend, Health::kRefusing);
-  backend.check.Confirm(now_ + kRest);
 }
 
 Instant Backends::Step(Random& random) {
@@ -161,14 +166,17 @@ Instant Backends::Step(Random& random) {
     Backend& backend = each->second;
     const bool is_gone = backend.record.mode == Mode::kRemoved && backend.peers == 0;
     if (is_gone) {
-      backend.check.Stop(batch_);
-      backend.record.health = Health::kUnknown;
+      if (const Association check = backend.check.Stop()) spent_checks_.push_back(check);
+      // Nobody will see it end.
+      if (std::exchange(backend.record.health, Health::kUnknown) != Health::kUnknown) readers_.OnDeathOf(backend.id());
     } else if (!backend.record.settings.addresses.empty()) {
-      due = std::min(due, backend.check.Step(now_, backend.record.settings, settings_.dead_after, random, batch_));
+      due = std::min({due, backend.check.Step(now_, backend.record.settings, settings_.dead_after, random, batch_),
+                      backend.pace.next_turn_at()});
     }
     if (backend.record.check != backend.check.association()) Save(backend);
     if (is_gone && !backend.is_configured) {
-      batch_.Delete(Kind::kBackend, backend.name());
+      if (&backend == meeting_place_) meeting_place_ = nullptr;
+      batch_.Delete(Kind::kBackend, backend.id());
       each = backends_.erase(each);
     } else {
       ++each;
@@ -179,10 +187,15 @@ Instant Backends::Step(Random& random) {
 
 std::vector<BackendStatus> Backends::status() const {
   std::vector<BackendStatus> all;
-  for (const auto& [name, backend] : backends_) {
+  for (const auto& [id, backend] : backends_) {
     const Backend::Record& record = backend.record;
     all.push_back({record.settings, record.mode, record.health, backend.is_configured, backend.peers});
+    const auto has_its_name = [&](const auto& other) { return other.second.name() == record.settings.name; };
+    // The metrics need names that differ.
+    if (!IsThere(backend) && std::ranges::count_if(backends_, has_its_name) > 1)
+      all.back().settings.name = fmt::format("{} (former {})", backend.name(), all.size());
   }
+  std::ranges::sort(all, {}, [](const BackendStatus& each) -> const std::string& { return each.settings.name; });
   return all;
 }
 

@@ -4,6 +4,23 @@
 
 namespace hitless::proxy {
 
+// The contexts of dials are odd, or have the highest bit. Those of Listeners are small.
+Batch::Batch(client::Core& core, Random& random)
+    : core_(core), last_barrier_(random.Next() >> 4 << 1 | uint64_t{1} << 62) {}
+
+uint64_t Batch::RaiseBarrier() {
+  // A pool holds no dials.
+  Order(
+      {.kind = sctp::Order::Kind::kReleaseDial, .context = last_barrier_ += 2, .addresses = {IpAddress{}}, .port = 1});
+  return last_barrier_;
+}
+
+bool Batch::OnAnswered(const client::Answered& answered) {
+  if (answered.context <= passed_barrier_ || answered.context > last_barrier_) return false;
+  passed_barrier_ = answered.context;
+  return true;
+}
+
 bool Batch::is_full() const {
   constexpr size_t kMostItems = client::kMaxSendsInCommit / 4, kMostBytes = kMiB;
   return std::max({sends_.size(), progress_.size(), change_count_}) >= kMostItems ||

@@ -7,7 +7,7 @@ namespace hitless::proxy {
 using client::Association;
 
 // What an entry of the application's table is. It is the first byte of the key, and the values are stored.
-enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed };
+enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed, kReader };
 
 // The next commit, and the requests that follow it.
 //
@@ -21,7 +21,7 @@ class Batch {
     bool aborts = false;
   };
 
-  explicit Batch(client::Core& core) : core_(core) {}
+  Batch(client::Core& core, Random& random);
 
   // One more message, and a few entries, still fit a batch that is not full.
   bool is_full() const;
@@ -41,12 +41,21 @@ class Batch {
   void Order(sctp::Order order) { requests_.emplace_back(std::move(order)); }
   void Close(Association association, bool aborts) { requests_.emplace_back(Closing{association, aborts}); }
 
+  // A *barrier* is an order that changes nothing. Notices keep their order, so when its answer has come, so has every
+  // send that has failed at once.
+  uint64_t RaiseBarrier();
+  bool OnAnswered(const client::Answered& answered);  // Returns false unless that is of a barrier.
+  bool IsPassed(uint64_t barrier) const { return passed_barrier_ >= barrier; }
+
   // After kQueueFull, call it again before anything is added. After any other failure the ownership is of no more use.
   client::Result Commit();
   bool is_empty() const;
   const auto& sends() const { return sends_; }
   const auto& requests() const { return requests_; }
   client::Ticket last_commit() const { return last_commit_; }
+  client::Status Inspect(Association association, mailbox::frame::Inspected& answer) {
+    return core_.Inspect(association, answer);
+  }
   bool IsAccepted(client::Ticket ticket) const { return core_.Acceptance(ticket) == client::Status::kOk; }
   // Whether the first commit with at least that ticket has been made, and is accepted. Ask again until it is.
   bool HasAcceptedCommitFrom(client::Ticket ticket) const { return accepted_commit_ >= ticket; }
@@ -76,11 +85,21 @@ class Batch {
   client::Ticket last_commit_ = 0;
   client::Ticket awaited_commit_ = 0;
   client::Ticket accepted_commit_ = 0;
+  uint64_t last_barrier_;  // It is the order's context.
+  uint64_t passed_barrier_ = last_barrier_;
   Bytes key_;
   Bytes value_;
 };
 
-// How much of the table messages may take. While it is spent, those that need a place wait in the mailbox.
+// The context of a send. It says whose message that was if it comes back, even after its bridge has gone.
+struct Label {
+  uint64_t tsn : 47 = 0;  // zero if the proxy has written it
+  uint64_t is_to_peer : 1 = 0;
+  uint64_t source_port : 16 = 0;
+};
+
+// How much of the table messages may take. While it is spent, those that need a place wait in the mailbox, unless their
+// backend has less than its share.
 struct TableBudget {
   static constexpr size_t kOverhead = 256;  // of an entry
 
@@ -88,6 +107,9 @@ struct TableBudget {
   size_t used = 0;
 
   bool has_room() const { return used < limit; }
+  bool HasRoomFor(size_t backends_bytes, size_t backends) const {
+    return has_room() || backends_bytes < limit / backends;
+  }
   void Take(size_t bytes) { used += bytes + kOverhead; }
   void Give(size_t bytes) { used -= bytes + kOverhead; }
 };

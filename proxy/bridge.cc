@@ -8,7 +8,7 @@ namespace {
 using exec::Contract;
 using exec::Ending;
 
-constexpr Duration kOldestRepeat = 30s;  // as under `hitless exec`
+constexpr Second kOldestRepeat = 30;  // as under `hitless exec`
 // The request may be what has killed the backend, and must not go round the whole pool.
 constexpr uint8_t kMostTimesGiven = 2;
 
@@ -24,49 +24,35 @@ client::Message MessageOf(exec::Letter letter) {
 
 }  // namespace
 
-mailbox::AsideItem ItemFor(const Caller& caller, std::string name, mailbox::AsideItem::Reason reason, int64_t time,
-                           client::Message message) {
-  return {.name = std::move(name),
-          .reason = reason,
-          .time = time,
-          .peer_address = caller.address(),
-          .peer_port = caller.port,
-          .local_port = caller.local_port,
-          .stream = message.stream,
-          .payload_protocol = message.payload_protocol,
-          .unordered = message.unordered,
-          .payload = std::move(message.payload)};
-}
-
-std::string NameOfSend(const client::SendFailed& failed) { return fmt::format("send-{:016x}", failed.name); }
-
 Bridge::Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port) : Bridge(shared) {
   caller_ = caller;
   source_port_ = source_port;
   peer_streams_ = peer.inbound_streams;
   peer_.id = peer.association;
   peer_.streams = peer.outbound_streams;
-  seeking_since_ = shared.now;
+  placement_.Begin({peer_.id, caller_.local_port, source_port_, peer_streams_, peer_.streams});
   Save();
 }
 
-// Every timer begins anew.
-bool Bridge::Load(ByteView stored) {
-  if (!DecodeFields(stored, *this)) return false;
-  seeking_since_ = backend_.opened_at = shared_.now;
+bool Bridge::Load(ByteView stored) { return DecodeFields(stored, *this); }
+
+// The timers that are not the clock's begin anew.
+void Bridge::OnLoaded() {
+  backend_.opened_at = shared_.now;
   for (Leg* const leg : {&peer_, &backend_}) {
     if (leg->end) leg->ended_at = shared_.now;
   }
-  if (!backend_name_.empty()) {
-    chosen_ = &shared_.backends.Named(backend_name_);
-    ++chosen_->peers;
-  }
+  placement_.Begin({peer_.id, caller_.local_port, source_port_, peer_streams_, peer_.streams});
   succession_.OnLoaded(backend_.end.has_value());
-  return true;
+  knows_protocol_ = is_used_;
+  if (is_used_) placement_.NoteProtocol(succession_.ProtocolOf({}));
+  if (backend_.has_copies) reader_ = &shared_.readers.Inherit(backend_.id, placement_.backend_id);
+  if (moved_in_ == 0) moved_in_ = shared_.clock.second();
+  CountAtBackend();
 }
 
 void Bridge::LoadOwed(Owed::Item item) {
-  item.since = shared_.now;
+  item.since = item.since.value_or(shared_.clock.second());
   owed_.Load(std::move(item));
 }
 
@@ -81,6 +67,14 @@ bool Bridge::IsPast(Instant deadline) {
   return shared_.now >= deadline;
 }
 
+bool Bridge::IsPast(Second second) {
+  const Second now = shared_.clock.second();
+  if (now > second) return true;
+  shared_.clock.RunThrough(second);
+  WakeAt(shared_.now + (second + 1 - now) * 1s);
+  return false;
+}
+
 bool Bridge::Lacks(bool has_room) {
   constexpr Duration kLookAgain = 50ms;
   if (!has_room) WakeAt(shared_.now + kLookAgain);
@@ -90,11 +84,19 @@ bool Bridge::Lacks(bool has_room) {
 void Bridge::OnEvent(Association leg_id, client::Event event) {
   Leg& leg = leg_id == peer_.id ? peer_ : backend_;
   if (const auto* const message = event.As<client::Message>()) {
+    if (!std::exchange(knows_protocol_, true)) {
+      placement_.NoteProtocol(succession_.ProtocolOf(*message));
+      placement_.Reconsider();
+    }
     if (&leg == &peer_) NoteArrival(*message);
-    if (&leg == &backend_ && chosen_) chosen_->check.heard_at = shared_.now;
+    if (&leg == &backend_) placement_.backend()->check.heard_at = shared_.now;
   } else if (event.As<client::Down>()) {
     leg.ended_at = shared_.now;
-    if (&leg == &backend_) succession_.SetMoving(true);
+    if (&leg == &backend_) {
+      succession_.SetMoving(true);
+      CountAtBackend();
+      if (leg.closed_by == Ending::kNone) shared_.backends.OnLegEndedBy(*placement_.backend());
+    }
   }
   leg.waiting.push_back(std::move(event));
 }
@@ -111,19 +113,21 @@ Instant Bridge::Step(bool has_port) {
   wake_at_ = kNever;
   Drain(backend_, &Bridge::FromBackend);
   if (backend_.consumed != 0) shared_.batch.Consume(backend_.id, std::exchange(backend_.consumed, 0));
-  if (backend_.is_finished()) OnBackendGone(JudgeEnd());
-  backend_.id == 0 ? SeekBackend(has_port) : WatchBackend();
+  if (backend_.is_finished() && HasSettled()) OnBackendGone();
+  if (backend_.id == 0 && (has_port || ending_ != Ending::kNone)) SeekBackend();
+  if (backend_.is_up()) WatchBackend();
   succession_.Step();
   if (!owed_.empty()) ExpireOwed();
   GiveOwed();
   Drain(peer_, &Bridge::FromPeer);
   if (peer_.consumed != 0) shared_.batch.Consume(peer_.id, std::exchange(peer_.consumed, 0));
   CloseLegs();
+  CountAtBackend();
   if (is_over()) {
-    SetBackend(nullptr);
+    placement_.Clear();
     succession_.SetMoving(false);
     shared_.batch.Delete(Kind::kBridge, peer_.id);
-  } else if (succession_.TakeChanged() || is_changed_) {
+  } else if (placement_.TakeChanged() || succession_.TakeChanged() || is_changed_) {
     Save();
   }
   return wake_at_;
@@ -149,7 +153,7 @@ void Bridge::Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&)) {
 }
 
 std::pair<uint16_t, uint16_t> Bridge::ports() const {
-  return {caller_.local_port, chosen_ ? chosen_->record.settings.port : 0};
+  return {caller_.local_port, placement_.backend() ? placement_.backend()->record.settings.port : 0};
 }
 
 bool Bridge::has_backend() const { return backend_.is_up() && leaving_ == Leaving::kNo && ending_ == Ending::kNone; }
@@ -162,22 +166,27 @@ Bridge::Flow Bridge::FromPeer(client::Message& message) {
   if (ending_ != Ending::kNone) return List(message, NameOf(message.name.tsn), Reason::kUnread);
   if (!succession_.IsInTheWay(message)) {
     if (!is_ready() || has_owed_to_give() || succession_.HoldsBack(message)) return Flow::kWaits;
-    if (!shared_.batch.HasRoom(backend_.id) || Lacks(shared_.budget.has_room() && shared_.copies.has_room()))
-      return Flow::kWaits;
+    if (!shared_.batch.HasRoom(backend_.id) || Lacks(HasRoomToKeep())) return Flow::kWaits;
   }
   switch (succession_.Admit(message)) {
     case Succession::Admission::kPasses:
       is_changed_ |= !std::exchange(is_used_, true);
       ToBackend(std::move(message), 0);
-      break;
-    case Succession::Admission::kVoid:
-      if (List(message, NameOf(message.name.tsn), Reason::kUnread) == Flow::kWaits) return Flow::kWaits;
-      ++shared_.counters.messages_voided;
-      break;
+      return Flow::kForwarded;
+    case Succession::Admission::kVoid: {
+      const Flow flow = List(message, NameOf(message.name.tsn), Reason::kUnread);
+      if (flow != Flow::kWaits) ++shared_.counters.messages_voided;
+      return flow;
+    }
     case Succession::Admission::kIsOurs:
       break;
   }
-  return Flow::kPassed;
+  return Flow::kUpkeep;
+}
+
+bool Bridge::HasRoomToKeep() const {
+  return shared_.budget.HasRoomFor(placement_.backend()->owed_bytes, shared_.backends.size()) &&
+         shared_.copies.HasRoomFor(placement_.backend_id);
 }
 
 // `times` says how many backends may have had it before.
@@ -190,10 +199,10 @@ void Bridge::ToBackend(client::Message message, uint8_t times) {
   if (terms.key.size() > client::kMaxKeySize) terms = {};
   if (terms.at_rest == Contract::AtRest::kStaysOpen || is_watchdog) {
     owed_.Put({peer_.id, message, std::move(terms.key), backend_.id, static_cast<uint8_t>(times + 1),
-               terms.may_repeat || is_watchdog, shared_.now});
-    WakeAt(shared_.now + kOldestRepeat);
+               terms.may_repeat || is_watchdog, shared_.clock.second()});
+    IsPast(shared_.clock.second() + kOldestRepeat);
   } else if (terms.at_rest == Contract::AtRest::kInDoubt) {
-    KeepCopy(message, backend_.id);
+    KeepCopy(message);
   }
   if (times > 0 && !is_watchdog) {
     exec::MarkAsRepeated(message.payload);
@@ -203,11 +212,19 @@ void Bridge::ToBackend(client::Message message, uint8_t times) {
   const Label label{.tsn = message.name.tsn, .source_port = source_port_};
   if (message.stream >= backend_.streams) is_changed_ |= !std::exchange(backend_.merges_streams, true);
   message.stream = StreamWithin(message.stream, backend_.streams);
-  shared_.batch.Send(backend_.id, std::move(message), std::bit_cast<uint64_t>(label));
+  SendToBackend(std::move(message), std::bit_cast<uint64_t>(label));
 }
 
-void Bridge::KeepCopy(const client::Message& message, Association reader) {
-  if (reader != 0) is_changed_ |= !std::exchange(backend_.has_copies, true);
+void Bridge::SendToBackend(client::Message message, uint64_t context) {
+  if (reader_) shared_.readers.OnSent(*reader_, message.payload.size());
+  shared_.batch.Send(backend_.id, std::move(message), context);
+}
+
+void Bridge::KeepCopy(const client::Message& message) {
+  if (shared_.settings.retain_for == 0s) return;
+  if (!reader_) reader_ = &shared_.readers.Open(backend_.id, placement_.backend_id);
+  is_changed_ |= !std::exchange(backend_.has_copies, true);
+  shared_.readers.OnCopied(*reader_);
   if (address_text_.empty()) address_text_ = caller_.address();
   shared_.copies.Add({.lineage = shared_.lineage,
                       .tags = tags_,
@@ -219,24 +236,23 @@ void Bridge::KeepCopy(const client::Message& message, Association reader) {
                       .payload_protocol = message.payload_protocol,
                       .unordered = message.unordered,
                       .payload = message.payload},
-                     reader, shared_.time);
+                     *reader_, shared_.time);
 }
 
 Bridge::Flow Bridge::FromBackend(client::Message& message) {
-  const bool reaches_peer = peer_.is_up() && ending_ == Ending::kNone;
+  // The backend with which the peer belongs will open a session of its own.
+  const bool is_false_start = !is_used_ && placement_.is_misplaced();
+  const bool reaches_peer = peer_.is_up() && ending_ == Ending::kNone && !is_false_start;
   if (reaches_peer ? !shared_.batch.HasRoom(peer_.id) : Lacks(shared_.listing.has_room())) return Flow::kWaits;
-  const bool is_left = leaving_ != Leaving::kNo || (chosen_ && chosen_->sheds_peers());
-  if (!succession_.OnWritten(message, is_left)) return Flow::kPassed;
+  const bool is_left = leaving_ != Leaving::kNo || placement_.backend()->sheds_peers();
+  if (!succession_.OnWritten(message, is_left)) return Flow::kUpkeep;
   if (!owed_.empty()) owed_.OnReceipt(Contract{}.KeyOfWrite(succession_.ProtocolOf(message), 0, message.payload));
   const client::MessageName name = message.name;
-  if (!reaches_peer) {
-    const uint64_t tags = uint64_t{name.local_tag} << 32 | name.peer_tag;
-    return List(message, mailbox::NameOfMessage(name.lineage, tags, name.tsn), Reason::kUnsent);
-  }
+  if (!reaches_peer) return List(message, proxy::NameOf(name), Reason::kUnsent);
   succession_.OnSendingToPeer(message);
   ++shared_.counters.to_peers;
   ToPeer(std::move(message), name.tsn);
-  return Flow::kPassed;
+  return Flow::kForwarded;
 }
 
 void Bridge::ToPeer(client::Message message, uint64_t tsn) {
@@ -250,46 +266,41 @@ void Bridge::SendOwnToPeer(exec::Letter letter) { ToPeer(MessageOf(std::move(let
 
 void Bridge::SendOwnToBackend(exec::Letter letter) {
   letter.stream = std::min<uint16_t>(letter.stream, backend_.streams - 1);
-  shared_.batch.Send(backend_.id, MessageOf(std::move(letter)), 0);
+  SendToBackend(MessageOf(std::move(letter)), std::bit_cast<uint64_t>(Label{.source_port = source_port_}));
 }
 
 Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
   const uint64_t tsn = std::bit_cast<Label>(failed.context).tsn;
   client::Message& message = failed.message;
-  if (tsn == 0) return Flow::kPassed;
+  if (tsn == 0) return Flow::kUpkeep;
   if (&leg == &peer_) return List(message, NameOfSend(failed), Reason::kUnsent);
 
   const bool is_unsent = failed.outcome == client::SendOutcome::kNeverSent;
   if (owed_.contains(tsn)) {
-    if (!is_unsent) return Flow::kPassed;
+    if (!is_unsent) return Flow::kOwed;
     Owed::Item item = owed_.Take(tsn);
     item.times -= item.times > 0 ? 1 : 0;
     owed_.Put(std::move(item));
-    return Flow::kPassed;
+    return Flow::kOwed;
   }
   const Succession::Return kind = succession_.JudgeReturned(message);
   const bool is_about_ue = kind == Succession::Return::kAboutUe;
-  if (is_about_ue && shared_.settings.on_move != OnMove::kKeep && shared_.settings.retain_for > 0s) {
-    KeepCopy(message, backend_.id);
-    shared_.copies.NoteLost(backend_.id);
-    return Flow::kPassed;
-  }
-  if (kind == Succession::Return::kReplayed) return Flow::kPassed;
+  if (kind == Succession::Return::kReplayed) return Flow::kUpkeep;
   // One that has lost its stream could be overtaken on the next backend.
   if (!is_unsent || is_about_ue || backend_.merges_streams)
     return List(message, NameOf(tsn), is_unsent ? Reason::kUnread : Reason::kInDoubt);
-  if (Lacks(shared_.budget.has_room())) return Flow::kWaits;
+  if (Lacks(shared_.budget.HasRoomFor(placement_.backend()->owed_bytes, shared_.backends.size()))) return Flow::kWaits;
   message.name.tsn = tsn;
-  owed_.Put({.peer = peer_.id, .message = std::move(message), .leg = backend_.id, .since = shared_.now});
-  return Flow::kPassed;
+  owed_.Put({.peer = peer_.id, .message = std::move(message), .leg = backend_.id, .since = shared_.clock.second()});
+  if (reader_) shared_.readers.NoteNeverSent(backend_.id, tsn);
+  return Flow::kOwed;
 }
 
 Bridge::Flow Bridge::List(client::Message& message, std::string name, Reason reason) {
   if (Lacks(shared_.listing.has_room())) return Flow::kWaits;
-  if (succession_.EndsWithAssociation(message, /*is_for_peer=*/reason == Reason::kUnsent)) return Flow::kPassed;
-  ++shared_.counters.messages_set_aside;
+  if (succession_.EndsWithAssociation(message, /*is_for_peer=*/reason == Reason::kUnsent)) return Flow::kUpkeep;
   shared_.listing.Add(ItemFor(caller_, std::move(name), reason, shared_.time, std::move(message)));
-  return Flow::kPassed;
+  return Flow::kListed;
 }
 
 // What the last backend owed goes to the next ahead of newer messages, or else on the list.
@@ -317,9 +328,9 @@ void Bridge::GiveOwed() {
 void Bridge::ExpireOwed() {
   if (!backend_.is_up()) return;
   for (const Owed::Item* oldest = owed_.From(0); oldest && oldest->leg == backend_.id; oldest = owed_.From(0)) {
-    if (!IsPast(oldest->since + kOldestRepeat)) return;
+    if (!IsPast(*oldest->since + kOldestRepeat)) return;
     if (shared_.batch.is_full()) return WakeAt(shared_.now);
-    KeepCopy(owed_.Take(oldest->message.name.tsn).message, backend_.id);
+    KeepCopy(owed_.Take(oldest->message.name.tsn).message);
   }
 }
 

@@ -1,24 +1,12 @@
 #pragma once
 
-#include "proxy/backends.h"
 #include "proxy/copies.h"
 #include "proxy/listing.h"
 #include "proxy/owed.h"
-#include "proxy/source_ports.h"
+#include "proxy/placement.h"
 #include "proxy/succession.h"
 
 namespace hitless::proxy {
-
-// The context of a send. It says whose message that was if it comes back, even after its bridge has gone.
-struct Label {
-  uint64_t tsn : 47 = 0;  // zero if the proxy has written it
-  uint64_t is_to_peer : 1 = 0;
-  uint64_t source_port : 16 = 0;
-};
-
-mailbox::AsideItem ItemFor(const Caller& caller, std::string name, mailbox::AsideItem::Reason reason, int64_t time,
-                           client::Message message);
-std::string NameOfSend(const client::SendFailed& failed);
 
 // Joins one peer's association to one with a backend. Each of the two is a *leg*.
 //
@@ -28,7 +16,7 @@ std::string NameOfSend(const client::SendFailed& failed);
 // The leg to the backend may be replaced, which is a *move*. The new backend is replayed the peer's opening exchange,
 // and is then given what the last one still owed.
 //
-// bridge.cc passes the messages on. bridge_legs.cc opens, judges, replaces and closes the legs.
+// bridge.cc passes the messages on. bridge_legs.cc replaces and closes the legs.
 class Bridge final : private Succession::Ends {
  public:
   // What all the bridges of a pool share.
@@ -37,40 +25,45 @@ class Bridge final : private Succession::Ends {
     const Instant& now;
     const int64_t& time;  // in seconds since 1970
     uint64_t lineage;
-    Random& random;
+    Clock& clock;
     EventLog& log;
     Counters& counters;
     Batch& batch;
     TableBudget& budget;
     Backends& backends;
-    SourcePorts& source_ports;
     Listing& listing;
+    Readers& readers;
     Copies& copies;
+    Placement::Shared& placements;
     Succession::Shared& successions;
   };
 
   Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port);
   explicit Bridge(Shared& shared)  // to be loaded
-      : shared_(shared), succession_(shared.successions, *this), owed_(shared.batch, shared.budget) {}
+      : shared_(shared),
+        placement_(shared.placements),
+        succession_(shared.successions, *this),
+        owed_(shared.batch, shared.budget) {}
   Bridge(const Bridge&) = delete;
   bool Load(ByteView stored);
+  void OnLoaded();  // once its entry has proved to be one
   void LoadOwed(Owed::Item item);
 
   void OnEvent(Association leg, client::Event event);
   // Returns false unless that is the leg which it wants.
   bool Adopt(const client::Up& up);
-  void OnFailedDial(client::Answer answer);
+  Placement& placement() { return placement_; }
 
   // Does what it can in this batch, and returns when it wants the next step though no event comes. It dials only if it
   // `has_port`: the peer's last bridge may still need that.
   Instant Step(bool has_port);
   // The peer has come back, and waits for the source port.
   void Hurry();
+  void SetSourcePort(uint16_t port);  // while it has no leg to a backend
 
   Association peer() const override { return peer_.id; }
   Association backend_leg() const { return backend_.id; }
   uint16_t source_port() const { return source_port_; }
-  uint64_t dial() const { return dial_; }
   size_t open_requests() const { return owed_.size(); }
   bool is_held_up() const { return !peer_.waiting.empty() || !backend_.waiting.empty() || has_owed_to_give(); }
   bool is_over() const;
@@ -105,16 +98,23 @@ class Bridge final : private Succession::Ends {
   };
   // Why we end the leg to the backend, though the peer stays. The values are stored.
   enum class Leaving : uint8_t { kNo, kAsked, kDead };
-  // Why that leg has ended.
-  enum class Fate : uint8_t { kUndecided, kClosed, kLeft, kLost };
-  enum class Flow : uint8_t { kPassed, kWaits };
+  // Why a message may be consumed. There is no other way for one to leave the mailbox.
+  enum class Flow : uint8_t {
+    kWaits,  // It may not yet.
+    kForwarded,
+    kOwed,  // The table has it.
+    kListed,
+    kUpkeep,  // It belongs to a replay, or to a session that has ended: see Succession.
+  };
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.caller_, self.source_port_, self.tags_, self.peer_streams_, self.peer_, self.backend_,
-          self.backend_name_, self.leaving_, self.ending_, self.is_used_, self.moves_, self.succession_);
+          self.placement_.backend_id, self.leaving_, self.ending_, self.is_used_, self.moves_, self.succession_,
+          Appended(self.moved_in_), Appended(self.placement_.follows_others));
   }
   void Save();
-  bool Lacks(bool has_room);  // If it does, it wakes soon.
+  bool IsPast(Second second);  // by the clock. If not, it wakes about then.
+  bool Lacks(bool has_room);   // If it does, it wakes soon.
 
   bool has_backend() const override;
   Instant backend_opened_at() const override { return backend_.opened_at; }
@@ -138,7 +138,9 @@ class Bridge final : private Succession::Ends {
   void ToBackend(client::Message message, uint8_t times);
   void ToPeer(client::Message message, uint64_t tsn);
   void NoteArrival(const client::Message& message);
-  void KeepCopy(const client::Message& message, Association reader);
+  void KeepCopy(const client::Message& message);
+  bool HasRoomToKeep() const;
+  void SendToBackend(client::Message message, uint64_t context);
   Flow List(client::Message& message, std::string name, Reason reason);
   void GiveOwed();
   void ExpireOwed();
@@ -147,16 +149,17 @@ class Bridge final : private Succession::Ends {
   bool has_no_backend() const;
   std::string NameOf(uint64_t tsn) const { return mailbox::NameOfMessage(shared_.lineage, tags_, tsn); }
 
-  void SeekBackend(bool has_port);
-  void Dial();
-  void SetBackend(Backend* backend);
+  void SeekBackend();
   void WatchBackend();
-  Fate JudgeEnd();
-  Fate JudgeClose();
-  void OnBackendGone(Fate fate);
+  void Leave(Leaving leaving);
+  bool HasSettled();
+  void OnBackendGone();
+  void EndReader(bool may_read_on);
+  void CountAtBackend();
   const char* WhyNoMove() const;
   void Move();
   void CloseLegs();
+  bool MayClose(const Leg& leg);
   bool IsFlushed(const Leg& leg);
   void Close(Leg& leg, exec::Ending ending);
 
@@ -173,22 +176,21 @@ class Bridge final : private Succession::Ends {
   uint16_t peer_streams_ = 0;  // inbound
   Leg peer_;
   Leg backend_;
-  std::string backend_name_;  // It is chosen before its leg is dialled.
+  Placement placement_;
   Leaving leaving_ = Leaving::kNo;
   exec::Ending ending_ = exec::Ending::kNone;  // of whichever legs are left
   bool is_used_ = false;                       // A message has passed.
   uint8_t moves_ = 0;                          // for deaths in quick succession
   Succession succession_;
+  Second moved_in_ = 0;  // when its present leg came up, if it has moves
   Owed owed_;
 
   std::string address_text_;
   bool is_changed_ = false;
-  Backend* chosen_ = nullptr;
-  uint64_t dial_ = 0;  // its context, while it is under way
-  Instant dial_at_ = kLongAgo;
-  uint8_t ports_in_use_ = 0;  // So many dials in a row were told that.
-  Instant seeking_since_;     // a backend that is ready
-  std::optional<Instant> none_since_;
+  bool knows_protocol_ = false;
+  Readers::Reader* reader_ = nullptr;  // of the leg to the backend, if that has copies
+  uint64_t barrier_ = 0;               // behind the end of that leg
+  std::optional<Instant> closing_since_;
   std::optional<Instant> leaving_since_;
   std::optional<Instant> hurried_at_;
   std::optional<client::Ticket> last_sends_in_;  // before an abort: the first commit from that ticket on

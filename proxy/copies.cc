@@ -2,53 +2,47 @@
 
 namespace hitless::proxy {
 
-Copies::Copies(client::Core& core, Random& random, const Duration& retain_for, Instant now, Position position)
+Copies::Copies(client::Core& core, Random& random, Clock& clock, Readers& readers, Position position)
     : core_(core),
-      random_(random),
-      retain_for_(retain_for),
-      position_(position),
-      second_began_(now),
-      last_copied_in_(position.second) {
-  if (position_.run == 0) position_.run = static_cast<uint32_t>(random_.Next() | 1);
-}
+      clock_(clock),
+      readers_(readers),
+      run_(position.run != 0 ? position.run : static_cast<uint32_t>(random.Next() | 1)),
+      reads_(position.reads),
+      last_copied_in_(position.second) {}
 
-bool Copies::has_room() const {
+bool Copies::HasRoomFor(const std::string& backend) const {
   constexpr size_t kMostUnanswered = 32 * kMiB;
-  return unanswered_bytes_ < kMostUnanswered;
+  const auto share = shares_.find(backend);
+  return unanswered_bytes_ < kMostUnanswered && (share == shares_.end() || share->second.spent < kShareBeyondRoom);
 }
 
-void Copies::Add(const mailbox::RetainedMessage& message, Association reader, int64_t time) {
+void Copies::Add(const mailbox::RetainedMessage& message, const Readers::Reader& reader, int64_t time) {
   constexpr size_t kBytesInBlock = 256 * kKiB;
-  if (retain_for_ == 0s) return;
-  if (block_.size() >= kBytesInBlock || (is_pair_full_ && !block_.empty())) Send(time);
-  ++position_.reads;
-  last_copied_in_ = position_.second;
-  if (is_pair_full_) return;
+  if (block_.size() >= kBytesInBlock) Send(time, {});
+  ++reads_;
+  last_copied_in_ = clock_.second();
   mailbox::AddToBlock(block_, time, message);
-  notes_.readers.push_back(reader);
+  notes_.readers.push_back(reader.record.leg);
+  if (!is_pair_full_) return;
+  Share& share = shares_[reader.record.backend];
+  share.spent += EncodedSize(message);
+  share.in_ring[clock_.second()] += EncodedSize(message);
 }
 
-void Copies::NoteLost(Association reader) {
-  if (retain_for_ > 0s) notes_.lost_readers.push_back(reader);
-}
-
-void Copies::Send(int64_t time) {
-  if (!block_.empty() || !notes_.lost_readers.empty()) {
-    notes_.run = position_.run;
-    notes_.reads = position_.reads;
-    notes_.ring = {seconds_kept(), 0};
+void Copies::Send(int64_t time, mailbox::Retention change) {
+  if (!block_.empty()) {
+    notes_.run = run_;
+    notes_.reads = reads_;
     mailbox::AddToBlock(block_, time, notes_);
     notes_.readers.clear();
   }
-  mailbox::AsideChange change{
-      .retention = {.run = position_.run,
-                    .second = position_.second,
-                    .released_before = position_.second - std::min(position_.second, seconds_kept() + 1),
-                    .block = std::move(block_),
-                    .ring_seconds = seconds_kept()}};
+  change.run = run_;
+  change.second = clock_.second();
+  change.block = std::move(block_);
+  mailbox::AsideChange request{.retention = std::move(change)};
   Bytes encoded;
-  Encoder{encoded}(change);
-  block_ = std::move(change.retention.block);
+  Encoder{encoded}(request);
+  block_ = std::move(request.retention.block);
   block_.clear();
   unanswered_bytes_ += unanswered_.emplace_back(Request{core_.SetAside(encoded), encoded.size()}).bytes;
 }
@@ -58,27 +52,42 @@ void Copies::PollRoom() {
     const client::Status status = core_.SetAsideOutcome(unanswered_.front().number);
     if (status == client::Status::kTimedOut) break;
     unanswered_bytes_ -= unanswered_.front().bytes;
-    is_pair_full_ = status == client::Status::kQueueFull;
+    SetPairFull(status == client::Status::kQueueFull);
   }
 }
 
-// While the run has copies, the pair hears each second how far they are released.
-bool Copies::Save(Instant now, int64_t time) {
-  PollRoom();
-  const bool is_new_second = now >= second_began_ + 1s;
-  if (is_new_second) second_began_ = now;
-  const bool has_copies = position_.reads != 0 && position_.second <= last_copied_in_ + seconds_kept() + 2;
-  const bool ticks = is_new_second && (has_copies || is_pair_full_);
-  if (ticks) ++position_.second;
-  const bool ends_run = !notes_.lost_readers.empty();
-  if (!ticks && block_.empty() && !ends_run) return false;
-  Send(time);
-  if (ends_run) {
-    notes_.lost_readers.clear();
-    position_ = {static_cast<uint32_t>(random_.Next() | 1), position_.second};
-    Send(time);  // The pair must hear that the last run is no longer at work.
+void Copies::SetPairFull(bool is_full) {
+  is_pair_full_ = is_full;
+  if (!is_full) shares_.clear();
+}
+
+// Copies that may have been spared still take their room.
+void Copies::ReturnShares(Second released_before) {
+  for (auto& [backend, share] : shares_) {
+    const bool is_held = readers_.HoldsCopiesOf(backend);
+    for (; !share.in_ring.empty() && share.in_ring.begin()->first < released_before;
+         share.in_ring.erase(share.in_ring.begin()))
+      share.spent -= is_held ? 0 : share.in_ring.begin()->second;
   }
-  return true;
+}
+
+// While the ring has copies, the pair hears each second how far they are released, and which are held.
+bool Copies::Save(bool is_new_second, int64_t time) {
+  PollRoom();
+  const Second now = clock_.second(), ring = readers_.ring_seconds();
+  const bool is_in_use = is_pair_full_ || (reads_ != 0 && now <= last_copied_in_ + ring + 2);
+  if (is_in_use) clock_.RunThrough(now);
+  mailbox::Retention change;
+  const std::optional<mailbox::BlockNotes> verdicts = readers_.TakeVerdicts();
+  if (verdicts) mailbox::AddToBlock(change.lasting_block, time, *verdicts);
+  if ((is_new_second && is_in_use) || (verdicts && !verdicts->lost_readers.empty())) {
+    change.released_before = now - std::min(now, ring);
+    change.holds = readers_.holds();
+    ReturnShares(change.released_before);
+  }
+  const bool has_news = !block_.empty() || change.holds || verdicts;
+  if (has_news) Send(time, std::move(change));
+  return has_news || is_new_second;
 }
 
 }  // namespace hitless::proxy

@@ -48,39 +48,30 @@ Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration 
   return kNever;
 }
 
-std::optional<Health> HealthCheck::OnUp(Instant now, Association association, Batch& batch) {
+Association HealthCheck::OnUp(Instant now, Association association) {
   context_ = 0;
-  confirmed_at_ = dialled_at_;
-  if (association_ != 0) {
-    batch.Close(association, /*aborts=*/false);
-  } else {
-    association_ = association;
-    opened_at_ = now;
-  }
-  return Health::kHealthy;
+  opened_at_ = now;
+  wanted_at_ = kNever;
+  return std::exchange(association_, association);
 }
 
-std::optional<Health> HealthCheck::OnAnswered(Instant now, client::Answer answer) {
+HealthCheck::Finding HealthCheck::OnAnswered(Instant now, client::Answer answer) {
   using enum client::Answer;
   context_ = 0;
-  Confirm(std::max(now, dialled_at_ + kBetweenHandshakes));
-  if (answer != kRefused && answer != kUnreachable && answer != kNotPermitted) return std::nullopt;  // It is our own.
-  lost_at_ = now;
-  return answer == kUnreachable ? Health::kSilent : Health::kRefusing;
+  wanted_at_ = std::max(now, dialled_at_ + kBetweenHandshakes);
+  if (answer == kRefused || answer == kNotPermitted) return Finding::kRefused;
+  return answer == kUnreachable ? Finding::kSilent : Finding::kNothing;  // Any other cause is our own.
 }
 
-std::optional<Health> HealthCheck::OnDown(Instant now, const client::Down& down) {
+HealthCheck::Finding HealthCheck::OnDown(Instant now, const client::Down& down) {
   association_ = 0;
   const bool was_brief = std::exchange(was_brief_, now < opened_at_ + kRejectedWithin);
   const bool is_rejected = was_brief && was_brief_;
   is_rejected ? void(routine_at_ = now + kAfterRejection) : Confirm(now);
-  if (!is_rejected && down.reason != client::CloseReason::kOperatorAborted) lost_at_ = now;
-  return down.reason == client::CloseReason::kPeerUnreachable ? std::optional(Health::kSilent) : std::nullopt;
+  if (down.reason == client::CloseReason::kPeerUnreachable) return Finding::kSilent;
+  return is_rejected || down.reason == client::CloseReason::kOperatorAborted ? Finding::kNothing : Finding::kEnded;
 }
 
-void HealthCheck::Stop(Batch& batch) {
-  if (association_ != 0) batch.Close(association_, /*aborts=*/false);
-  *this = {};
-}
+Association HealthCheck::Stop() { return std::exchange(*this, {}).association_; }
 
 }  // namespace hitless::proxy

@@ -8,26 +8,38 @@ namespace hitless::proxy {
 // Watches one backend through an association that carries nothing. A handshake shows that the backend listens. The
 // association then stays open, so a backend that dies ends it, or leaves its heartbeats unanswered.
 //
-// An end of one of the backend's other associations looks the same whether it was closed or the process was killed.
-// Only a further handshake tells those apart, so Confirm asks for one.
+// Some servers end if an association is closed before they have accepted it. So a further handshake's association is
+// not closed, but takes the place of the former.
 class HealthCheck {
  public:
+  enum class Finding : uint8_t {
+    kNothing,
+    kListens,
+    kRefused,  // one handshake, as a full accept queue does too
+    kEnded,    // its association, as a process that dies does too
+    kSilent,
+  };
+
   void Inherit(Instant now, Association association, bool is_healthy);
-  // Each of these returns what it has found, if anything.
-  std::optional<Health> OnUp(Instant now, Association association, Batch& batch);
-  std::optional<Health> OnAnswered(Instant now, client::Answer answer);
-  std::optional<Health> OnDown(Instant now, const client::Down& down);
+  // Returns the association that it needs no more, or zero.
+  Association OnUp(Instant now, Association association);
+  Finding OnAnswered(Instant now, client::Answer answer);
+  Finding OnDown(Instant now, const client::Down& down);
 
   // Returns when it wants the next.
   Instant Step(Instant now, const BackendSettings& backend, Duration dead_after, Random& random, Batch& batch);
-  void Stop(Batch& batch);
+  Association Stop();  // Returns likewise.
   void Confirm(Instant not_before) { wanted_at_ = std::min(wanted_at_, not_before); }
+  // A peer's handshake has succeeded, which shows as much as a further one of its own would.
+  void OnOthersHandshake() {
+    if (association_ != 0) wanted_at_ = kNever;
+  }
 
   bool Awaits(uint64_t context) const { return context != 0 && context == context_; }
   Association association() const { return association_; }
   bool HasStoodSince(Association leg) const { return association_ != 0 && association_ < leg; }
-  Instant confirmed_at() const { return confirmed_at_; }  // when the last handshake that succeeded was begun
-  Instant lost_at() const { return lost_at_; }            // the last sign that the backend's process had gone
+  Instant lost_at() const { return lost_at_; }  // the last sign that the backend's process had gone
+  void NoteLoss(Instant now) { lost_at_ = now; }
 
   Instant heard_at = kLongAgo;  // by a message on any association
 
@@ -39,7 +51,6 @@ class HealthCheck {
   Instant opened_at_ = kLongAgo;
   Instant wanted_at_ = kLongAgo;
   Instant routine_at_ = kNever;  // for a backend that keeps no association, unless its messages show that it lives
-  Instant confirmed_at_ = kLongAgo;
   Instant lost_at_ = kLongAgo;
 };
 

@@ -2,16 +2,33 @@
 
 namespace hitless::proxy {
 
-void Listing::Load(ByteView stored) {
-  if (mailbox::AsideItem item; DecodeFields(stored, item)) Enter(std::move(item));
+mailbox::AsideItem ItemFor(const Caller& caller, std::string name, mailbox::AsideItem::Reason reason, int64_t time,
+                           client::Message message) {
+  return {.name = std::move(name),
+          .reason = reason,
+          .time = time,
+          .peer_address = caller.address(),
+          .peer_port = caller.port,
+          .local_port = caller.local_port,
+          .stream = message.stream,
+          .payload_protocol = message.payload_protocol,
+          .unordered = message.unordered,
+          .payload = std::move(message.payload)};
+}
+
+std::string NameOfSend(const client::SendFailed& failed) { return fmt::format("send-{:016x}", failed.name); }
+
+std::string NameOf(const client::MessageName& name) {
+  return mailbox::NameOfMessage(name.lineage, uint64_t{name.local_tag} << 32 | name.peer_tag, name.tsn);
 }
 
 void Listing::Add(mailbox::AsideItem item) {
   batch_.Put(Kind::kListed, item.name, item);
-  Enter(std::move(item));
+  ++counters_.messages_set_aside;
+  Load(std::move(item));
 }
 
-void Listing::Enter(mailbox::AsideItem item) {
+void Listing::Load(mailbox::AsideItem item) {
   budget_.Take(item.payload.size());
   bytes_ += item.payload.size() + TableBudget::kOverhead;
   items_.push_back(std::move(item));

@@ -2,9 +2,15 @@
 
 #include "base/event_log.h"
 #include "mailbox/aside_item.h"
-#include "proxy/batch.h"
+#include "proxy/source_ports.h"
+#include "proxy/status.h"
 
 namespace hitless::proxy {
+
+mailbox::AsideItem ItemFor(const Caller& caller, std::string name, mailbox::AsideItem::Reason reason, int64_t time,
+                           client::Message message);
+std::string NameOf(const client::MessageName& name);
+std::string NameOfSend(const client::SendFailed& failed);
 
 // Messages that an end may not have had, on their way to the operator's list (`hitless mailbox`).
 //
@@ -12,23 +18,23 @@ namespace hitless::proxy {
 // leaves the table once the pair has said that it is on the list. While that list is full, it stays.
 class Listing {
  public:
-  Listing(client::Core& core, Batch& batch, TableBudget& budget, EventLog& log)
-      : core_(core), batch_(batch), budget_(budget), log_(log) {}
+  Listing(client::Core& core, Batch& batch, TableBudget& budget, Counters& counters, EventLog& log)
+      : core_(core), batch_(batch), budget_(budget), counters_(counters), log_(log) {}
 
-  void Load(ByteView stored);
+  void Load(mailbox::AsideItem item);
   bool has_room() const { return bytes_ < budget_.limit / 2; }
   void Add(mailbox::AsideItem item);
   // Call it while the batch is empty. Returns when it wants the next.
   Instant Step(Instant now, const std::string& pool);
-  bool is_empty() const { return items_.empty(); }
+  size_t size() const { return items_.size(); }
 
  private:
-  void Enter(mailbox::AsideItem item);
   void Ask();
 
   client::Core& core_;
   Batch& batch_;
   TableBudget& budget_;
+  Counters& counters_;
   EventLog& log_;
   std::deque<mailbox::AsideItem> items_;
   size_t bytes_ = 0;

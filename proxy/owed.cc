@@ -5,6 +5,7 @@ namespace hitless::proxy {
 void Owed::Load(Item item) {
   const uint64_t tsn = item.message.name.tsn;
   budget_.Take(item.message.payload.size());
+  bytes_ += item.message.payload.size() + TableBudget::kOverhead;
   if (!item.key.empty()) by_key_.emplace(item.key, tsn);
   items_.emplace(tsn, std::move(item));
 }
@@ -18,6 +19,7 @@ Owed::Item Owed::Take(uint64_t tsn) {
   Item item = std::move(items_.extract(tsn).mapped());
   by_key_.erase({item.key, tsn});
   budget_.Give(item.message.payload.size());
+  bytes_ -= item.message.payload.size() + TableBudget::kOverhead;
   batch_.Delete(Kind::kOwed, Name{item.peer, tsn});
   return item;
 }

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "proxy/batch.h"
+#include "proxy/clock.h"
 
 namespace hitless::proxy {
 
@@ -18,13 +19,20 @@ class Owed {
     Association leg = 0;  // on which it was last given
     uint8_t times = 0;    // that a backend may have had it
     bool may_repeat = false;
-    Instant since;  // not stored
+    std::optional<Second> since;  // Version 3.0.0 has not stored it.
 
     static void Fields(auto& self, auto&& visit) {
       auto& message = self.message;
       visit(self.peer, message.name.tsn, message.payload, message.stream, message.payload_protocol, message.unordered,
-            self.key, self.leg, self.times, self.may_repeat);
+            self.key, self.leg, self.times, self.may_repeat, Appended(self.since));
     }
+  };
+
+  struct Name {
+    Association peer = 0;
+    uint64_t tsn = 0;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.peer, self.tsn); }
   };
 
   Owed(Batch& batch, TableBudget& budget) : batch_(batch), budget_(budget) {}
@@ -36,20 +44,15 @@ class Owed {
 
   bool empty() const { return items_.empty(); }
   size_t size() const { return items_.size(); }
+  size_t bytes() const { return bytes_; }  // of the budget
   bool contains(uint64_t tsn) const { return items_.contains(tsn); }
   // The first by the peer's order, from that TSN on.
   const Item* From(uint64_t tsn) const;
 
  private:
-  struct Name {
-    Association peer = 0;
-    uint64_t tsn = 0;
-
-    static void Fields(auto& self, auto&& visit) { visit(self.peer, self.tsn); }
-  };
-
   Batch& batch_;
   TableBudget& budget_;
+  size_t bytes_ = 0;
   absl::btree_map<uint64_t, Item> items_;  // by TSN
   absl::btree_set<std::pair<std::string, uint64_t>> by_key_;
 };

@@ -2,9 +2,42 @@
 
 namespace hitless::proxy {
 
-Pool::Checkpoint Pool::Decode(ByteView stored) {
+namespace {
+
+// An application may have had this mailbox before. Its entries are left as they are, and cannot pass for ours, whose
+// key is also in the value.
+bool HasKey(const client::Entry& entry, Kind kind, const auto& key) {
+  Bytes expected;
+  Encoder{expected}(kind, key);
+  return std::ranges::equal(entry.key, expected);
+}
+
+bool MayBeOfKind(const client::Entry& entry, Kind kind) {
+  return entry.association == 0 && entry.value && !entry.key.empty() && entry.key.front() == static_cast<uint8_t>(kind);
+}
+
+template <typename Value>
+void ForEach(const client::Entries& table, Kind kind, const auto& key_of, const auto& take) {
+  for (const client::Entry& entry : table) {
+    if (!MayBeOfKind(entry, kind)) continue;
+    if (Value value; DecodeFields(*entry.value, value) && HasKey(entry, kind, key_of(value))) take(std::move(value));
+  }
+}
+
+const std::string& IdOf(Backend::Record& record) {
+  if (record.id.empty()) record.id = record.settings.name;
+  return record.id;
+}
+
+}  // namespace
+
+// The checkpoint may be an application's too. To mistake one that fits does no harm.
+Pool::Checkpoint Pool::CheckpointIn(const client::Resumed& resumed) {
+  constexpr Second kMostSeconds = UINT32_MAX / 2;
   Checkpoint checkpoint;
-  return DecodeFields(stored, checkpoint) ? checkpoint : Checkpoint{};
+  const bool is_ours = DecodeFields(resumed.checkpoint, checkpoint) && checkpoint.copies.second < kMostSeconds &&
+                       checkpoint.copies.run % 2 == 1;
+  return is_ours ? checkpoint : Checkpoint{};
 }
 
 Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, client::Resumed resumed)
@@ -12,40 +45,41 @@ Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, clie
       now_(now),
       time_(time),
       budget_{table_limit},
-      checkpoint_(Decode(resumed.checkpoint)),
-      copies_(host.core, host.random, host.settings.retain_for, now, checkpoint_.copies),
+      checkpoint_(CheckpointIn(resumed)),
       shared_{host.settings, now_,        time_,         host.core.lineage().number(),
-              host.random,   host.log,    host.counters, batch_,
-              budget_,       backends_,   source_ports_, listing_,
-              copies_,       successions_} {
+              clock_,        host.log,    host.counters, batch_,
+              budget_,       backends_,   listing_,      readers_,
+              copies_,       placements_, successions_} {
   resumed.table.Compact();
   Load(resumed.table);
   backends_.Reconfigure();
-  // The predecessor was about to close these.
   for (const client::Up& up : resumed.associations) {
-    if (!legs_.contains(up.association) && !backends_.Watches(up.association))
-      batch_.Close(up.association, /*aborts=*/false);
+    if (legs_.contains(up.association)) continue;
+    strays_.OnUp(up);
+    if (!backends_.Watches(up.association)) strays_.CloseLater(up.association);
   }
 }
 
 // Each kind may name those before it.
 void Pool::Load(const client::Entries& table) {
-  std::array<std::vector<ByteView>, static_cast<size_t>(Kind::kListed) + 1> by_kind;
+  ForEach<Backend::Record>(table, Kind::kBackend, IdOf, std::bind_front(&Backends::Load, &backends_));
+  ForEach<SourcePorts::Entry>(table, Kind::kSourcePort, std::mem_fn(&SourcePorts::Entry::port),
+                              std::bind_front(&SourcePorts::Load, &source_ports_));
+  ForEach<Readers::Record>(table, Kind::kReader, std::mem_fn(&Readers::Record::leg),
+                           std::bind_front(&Readers::Load, &readers_));
   for (const client::Entry& entry : table) {
-    if (!entry.key.empty() && entry.key.front() < by_kind.size()) by_kind[entry.key.front()].push_back(*entry.value);
+    if (!MayBeOfKind(entry, Kind::kBridge)) continue;
+    auto bridge = std::make_unique<Bridge>(shared_);
+    if (!bridge->Load(*entry.value) || !HasKey(entry, Kind::kBridge, bridge->peer())) continue;
+    bridge->OnLoaded();
+    Enter(std::move(bridge));
   }
-  const auto all = [&](Kind kind) -> const auto& { return by_kind[static_cast<size_t>(kind)]; };
-  for (const ByteView stored : all(Kind::kBackend)) backends_.Load(stored);
-  for (const ByteView stored : all(Kind::kSourcePort)) source_ports_.Load(stored);
-  for (const ByteView stored : all(Kind::kBridge)) {
-    if (auto bridge = std::make_unique<Bridge>(shared_); bridge->Load(stored)) Enter(std::move(bridge));
-  }
-  for (const ByteView stored : all(Kind::kOwed)) {
-    Owed::Item item;
-    const auto slot = DecodeFields(stored, item) ? slots_.find(item.peer) : slots_.end();
-    if (slot != slots_.end()) slot->second.bridge->LoadOwed(std::move(item));
-  }
-  for (const ByteView stored : all(Kind::kListed)) listing_.Load(stored);
+  const auto name_of = [](const Owed::Item& item) { return Owed::Name{item.peer, item.message.name.tsn}; };
+  ForEach<Owed::Item>(table, Kind::kOwed, name_of, [&](Owed::Item item) {
+    if (const auto slot = slots_.find(item.peer); slot != slots_.end()) slot->second.bridge->LoadOwed(std::move(item));
+  });
+  ForEach<mailbox::AsideItem>(table, Kind::kListed, std::mem_fn(&mailbox::AsideItem::name),
+                              std::bind_front(&Listing::Load, &listing_));
 }
 
 Pool::Slot& Pool::Enter(std::unique_ptr<Bridge> bridge) {
@@ -88,6 +122,14 @@ void Pool::Remove(Slot& slot) {
   slots_.erase(peer);
 }
 
+// A listener or another application has taken it. Only the first of its users has had a leg.
+void Pool::ReplaceSourcePort(uint16_t port) {
+  const std::optional<uint16_t> next = source_ports_.Replace(port);
+  if (!next) return;
+  by_source_port_.emplace(*next, std::move(by_source_port_.extract(port).mapped()));
+  for (Slot* const user : by_source_port_.at(*next)) user->bridge->SetSourcePort(*next);
+}
+
 Pool::Slot* Pool::HolderOf(uint16_t source_port) {
   const auto found = by_source_port_.find(source_port);
   return found == by_source_port_.end() ? nullptr : found->second.front();
@@ -123,23 +165,25 @@ void Pool::OnEvent(client::Event& event) {
 }
 
 void Pool::OnPeer(const client::Up& up) {
-  Caller caller{.port = up.peer_port, .local_port = up.local_port};
-  for (const std::string& text : up.peer_addresses) caller.addresses.push_back(IpAddress::Parse(text).value());
-  std::ranges::sort(caller.addresses);
-  if (const std::optional<uint16_t> port = source_ports_.Assign(caller)) {
+  const Caller caller = Caller::Of(up);
+  if (const auto port = source_ports_.Assign(caller, IpAddress::Parse(up.peer_addresses.front()).value())) {
     Enter(std::make_unique<Bridge>(shared_, up, caller, *port));
     return;
   }
   host_.log.Write(Severity::kAlarm, "pool_full",
                   fmt::format("The pool '{}' has no source port left, and turns {} away.", host_.settings.name,
                               up.peer_addresses.front()));
+  strays_.OnUp(up);
   batch_.Close(up.association, /*aborts=*/true);
 }
 
 void Pool::OnDialled(const client::Up& up) {
-  if (backends_.OnUp(up)) return;
+  if (backends_.OnUp(up)) return strays_.OnUp(up);
   Slot* const slot = HolderOf(up.local_port);
-  if (!slot || !slot->bridge->Adopt(up)) return batch_.Close(up.association, /*aborts=*/false);
+  if (!slot || !slot->bridge->Adopt(up)) {
+    strays_.OnUp(up);
+    return strays_.CloseLater(up.association);
+  }
   FollowLeg(*slot);
   Wake(*slot);
 }
@@ -147,38 +191,16 @@ void Pool::OnDialled(const client::Up& up) {
 // The context of a bridge's dial ends in its source port.
 void Pool::OnAnswered(const client::Answered& answered) {
   batch_.ConsumeAnswers();
-  if (backends_.OnAnswered(answered)) return;
+  if (batch_.OnAnswered(answered) || listeners_.OnAnswered(now_, answered) || backends_.OnAnswered(answered)) return;
   Slot* const slot = HolderOf(static_cast<uint16_t>(answered.context));
-  if (!slot || slot->bridge->dial() != answered.context) return;
-  slot->bridge->OnFailedDial(answered.answer);
+  if (!slot || slot->bridge->placement().dial() != answered.context) return;
+  slot->bridge->placement().OnFailedDial(answered.answer);
   Wake(*slot);
 }
 
 void Pool::OnStray(client::Event& event) {
   if (const auto* const down = event.As<client::Down>()) backends_.OnDown(*down);
-  const auto* const failed = event.As<client::SendFailed>();
-  if (failed && std::bit_cast<Label>(failed->context).tsn != 0) return strays_.push_back(std::move(event));
-  // What a backend says on an association that is no peer's is for nobody.
-  const auto is_ahead = [&](const client::Event& each) { return each.association() == event.association(); };
-  if (std::ranges::any_of(strays_, is_ahead)) return strays_.push_back(std::move(event));
-  batch_.Consume(event.association(), event.sequence);
-}
-
-// A send can come back after its leg is forgotten.
-void Pool::DrainStrays() {
-  using Reason = mailbox::AsideItem::Reason;
-  for (; !strays_.empty() && !batch_.is_full() && listing_.has_room(); strays_.pop_front()) {
-    client::Event& event = strays_.front();
-    batch_.Consume(event.association(), event.sequence);
-    auto* const failed = std::get_if<client::SendFailed>(&event.what);
-    const auto label = std::bit_cast<Label>(failed ? failed->context : 0);
-    if (label.tsn == 0) continue;
-    const SourcePorts::Entry* const entry = source_ports_.Find(label.source_port);
-    ++host_.counters.messages_set_aside;
-    std::string name = NameOfSend(*failed);
-    listing_.Add(ItemFor(entry ? entry->caller : Caller{}, std::move(name),
-                         label.is_to_peer ? Reason::kUnsent : Reason::kInDoubt, time_, std::move(failed->message)));
-  }
+  strays_.OnEvent(std::move(event));
 }
 
 void Pool::Wake(Slot& slot) {
@@ -193,7 +215,10 @@ void Pool::WakeAll(bool only_held_up) {
 
 void Pool::StepBridge(Slot& slot) {
   Bridge& bridge = *slot.bridge;
-  const Instant wake_at = bridge.Step(HolderOf(bridge.source_port()) == &slot);
+  const bool has_port = HolderOf(bridge.source_port()) == &slot;
+  if (has_port && bridge.backend_leg() == 0 && !source_ports_.IsUsable(bridge.source_port()))
+    ReplaceSourcePort(bridge.source_port());
+  const Instant wake_at = bridge.Step(has_port);
   FollowLeg(slot);
   if (bridge.is_over()) return Remove(slot);
   if (wake_at <= now_) return Wake(slot);
@@ -223,48 +248,39 @@ void Pool::StepBridges() {
   if (were_moving && successions_.moving.empty()) WakeAll(/*only_held_up=*/true);
 }
 
-// While no backend takes peers, the pair refuses their handshakes, so that they turn to another node.
-void Pool::FollowListening() {
-  static const std::vector<uint16_t> kNone;
-  const std::vector<uint16_t>& wanted = backends_.takes_peers() ? host_.settings.ports : kNone;
-  if (std::exchange(has_told_listening_, true) && wanted == checkpoint_.listening) return;
-  for (const std::vector<uint16_t>* const ports : {&std::as_const(checkpoint_.listening), &host_.settings.ports}) {
-    for (const uint16_t port : *ports) {
-      const bool listens = std::ranges::count(wanted, port) != 0;
-      batch_.Order({listens ? sctp::Order::Kind::kListen : sctp::Order::Kind::kStopListening, 0, port});
-    }
+// Fills the batch, and returns when it wants the next.
+Instant Pool::Decide() {
+  const bool is_new_second = clock_.Tick(now_);
+  if (is_new_second) readers_.OnTick();
+  StepBridges();
+  backends_.GiveTurns([&](const Backend& backend, Association peer) {
+    if (const auto found = slots_.find(peer); found != slots_.end()) found->second.bridge->placement().OnTurn(backend);
+  });
+  Instant due = backends_.Step(host_.random);
+  for (const Association check : backends_.TakeSpentChecks()) strays_.CloseLater(check);
+  due = std::min(due, strays_.Step());
+  readers_.Store();
+  const bool listens_anew = listeners_.Step(now_, backends_.takes_peers());
+  if (copies_.Save(is_new_second, time_) || listens_anew) {
+    checkpoint_.copies = copies_.position();
+    batch_.SetCheckpoint(checkpoint_);
   }
-  if (wanted.empty() && !checkpoint_.listening.empty() && !host_.settings.ports.empty()) {
-    host_.log.Write(
-        Severity::kAlarm, "pool_refuses",
-        fmt::format("No backend of the pool '{}' takes peers, so new associations are refused.", host_.settings.name));
-  }
-  checkpoint_.listening = wanted;
-  batch_.SetCheckpoint(checkpoint_);
+  return backends_.has_news() || !readers_.is_stored() ? now_
+                                                       : std::min({due, listeners_.next_step(), clock_.next_tick()});
 }
 
 client::Result Pool::Step(Instant now, int64_t time, Instant& due) {
   constexpr Duration kTryAgain = 1ms;
   now_ = now;
   time_ = time;
-  due = kNever;
-  if (!is_held_up_) {
-    DrainStrays();
-    StepBridges();
-    due = backends_.Step(host_.random);
-    FollowListening();
-    if (copies_.Save(now, time)) {
-      checkpoint_.copies = copies_.position();
-      batch_.SetCheckpoint(checkpoint_);
-    }
-  }
+  due = is_held_up_ ? now : Decide();
   client::Result result = batch_.Commit();
   is_held_up_ = result.status == client::Status::kQueueFull;
   if (!result) {
     due = now + kTryAgain;
     return is_held_up_ ? client::Result{} : result;
   }
-  due = std::min(due, listing_.Step(now, host_.settings.name));
+  due = std::min({due, readers_.Step(now), listing_.Step(now, host_.settings.name)});
   if (!timers_.empty()) due = std::min(due, timers_.begin()->first);
   if (!due_.empty() || !events_.empty()) due = now;
   return result;
@@ -278,12 +294,13 @@ bool Pool::is_at_rest() const {
   const auto is_settled = [](const auto& each) {
     return !each.second.bridge->is_held_up() && each.second.bridge->backend_leg() != 0;
   };
-  return events_.empty() && strays_.empty() && listing_.is_empty() && successions_.moving.empty() &&
+  return events_.empty() && strays_.is_empty() && listing_.size() == 0 && successions_.moving.empty() &&
          std::ranges::all_of(slots_, is_settled);
 }
 
 Status Pool::status() const {
-  Status status{backends_.status(), backends_.takes_peers(), slots_.size()};
+  Status status{backends_.status(), listeners_.accepts(), slots_.size()};
+  status.waiting_for_list = listing_.size();
   for (const auto& [peer, slot] : slots_) status.open_requests += slot.bridge->open_requests();
   return status;
 }

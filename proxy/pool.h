@@ -1,6 +1,8 @@
 #pragma once
 
 #include "proxy/bridge.h"
+#include "proxy/listeners.h"
+#include "proxy/strays.h"
 
 namespace hitless::proxy {
 
@@ -46,36 +48,41 @@ class Pool {
     bool is_due = false;
   };
 
-  static Checkpoint Decode(ByteView stored);
+  static Checkpoint CheckpointIn(const client::Resumed& resumed);
   void Load(const client::Entries& table);
   Slot& Enter(std::unique_ptr<Bridge> bridge);
   void FollowLeg(Slot& slot);
   void Remove(Slot& slot);
+  void ReplaceSourcePort(uint16_t port);
 
   void OnEvent(client::Event& event);
   void OnPeer(const client::Up& up);
   void OnDialled(const client::Up& up);
   void OnAnswered(const client::Answered& answered);
   void OnStray(client::Event& event);
-  void DrainStrays();
   Slot* HolderOf(uint16_t source_port);
 
   void Wake(Slot& slot);
   void WakeAll(bool only_held_up);
   void StepBridges();
   void StepBridge(Slot& slot);
-  void FollowListening();
+  Instant Decide();
 
   Host host_;
   Instant now_;
   int64_t time_;
-  Batch batch_{host_.core};
+  Batch batch_{host_.core, host_.random};
   TableBudget budget_;
   Checkpoint checkpoint_;
-  Backends backends_{host_.settings, now_, batch_, host_.log};
+  Clock clock_{now_, checkpoint_.copies.second};
+  Readers readers_{host_.settings, batch_, clock_};
+  Copies copies_{host_.core, host_.random, clock_, readers_, checkpoint_.copies};
+  Backends backends_{host_.settings, now_, batch_, readers_, host_.log};
   SourcePorts source_ports_{host_.settings, batch_};
-  Listing listing_{host_.core, batch_, budget_, host_.log};
-  Copies copies_;
+  Listing listing_{host_.core, batch_, budget_, host_.counters, host_.log};
+  Listeners listeners_{host_.settings, batch_, host_.log, checkpoint_.listening};
+  Strays strays_{now_, time_, batch_, backends_, source_ports_, listing_};
+  Placement::Shared placements_{host_.settings, now_, host_.random, batch_, backends_, source_ports_};
   Succession::Shared successions_{host_.settings, now_, batch_};
   Bridge::Shared shared_;
 
@@ -85,8 +92,6 @@ class Pool {
   std::deque<Slot*> due_;
   absl::btree_set<std::pair<Instant, Association>> timers_;
   std::deque<client::Event> events_;  // that no batch has had room for
-  std::deque<client::Event> strays_;  // of associations that are no legs
-  bool has_told_listening_ = false;
   bool is_held_up_ = false;
 };
 

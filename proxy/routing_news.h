@@ -11,4 +11,14 @@ inline bool IsRoutingNews(exec::Protocol protocol, ByteView message) {
   return kind == exec::Move::Kind::kAnnouncement || kind == exec::Move::Kind::kDoubt;
 }
 
+// The DAUD that asks about the same destinations, which has the same parameters (RFC 4666, 3.4). Nothing for an AS.
+inline std::optional<Bytes> AuditOf(ByteView news) {
+  constexpr size_t kClassAt = 2, kTypeAt = 3;
+  constexpr uint8_t kNetworkManagement = 2, kAudit = 3;
+  if (exec::NumberAt(news, kClassAt, 1) != kNetworkManagement) return std::nullopt;
+  Bytes audit(news.begin(), news.end());
+  audit.at(kTypeAt) = kAudit;
+  return audit;
+}
+
 }  // namespace hitless::proxy

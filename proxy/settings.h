@@ -25,8 +25,9 @@ struct BackendSettings {
 };
 
 enum class Balance : uint8_t {
-  kSpread,    // A new peer goes to the backend with the fewest peers for its weight.
-  kTogether,  // All go to one, as they must if the backend routes between them.
+  kSpread,      // A new peer goes to the backend with the fewest peers for its weight.
+  kTogether,    // All go to one, as they must if the backend routes between them.
+  kByProtocol,  // The peers of M3UA, NGAP and S1AP go together, and the others are spread.
 };
 
 // What a peer is told when its backend is replaced. These are the choices of `hitless exec --on-succession`.
@@ -42,14 +43,16 @@ struct PoolSettings {
   std::vector<BackendSettings> backends;
   std::vector<uint16_t> ports;           // of its listeners
   std::vector<uint16_t> reserved_ports;  // of every listener
-  Balance balance = Balance::kSpread;
+  Balance balance = Balance::kByProtocol;
   OnMove on_move = OnMove::kReset;
   Duration dead_after = 4s;  // of silence; longer than any takeover
   Duration retain_for = 60s;
 
   friend bool operator==(const PoolSettings&, const PoolSettings&) = default;
-  static void Fields(auto& self, auto&& visit) {
-    visit(self.name, self.backends, self.ports, self.balance, self.on_move, self.dead_after, self.retain_for);
+  // The machines compare these. The same file must give the same bytes in version 3.0.0, whose default is kSpread.
+  static void Fields(const PoolSettings& self, auto&& visit) {
+    const bool is_together = self.balance == Balance::kTogether;
+    visit(self.name, self.backends, self.ports, is_together, self.on_move, self.dead_after, self.retain_for);
   }
 };
 

@@ -8,9 +8,14 @@ constexpr size_t kMostIdlePorts = 16384;     // A successor loads them all befor
 
 }  // namespace
 
-void SourcePorts::Load(ByteView stored) {
-  Entry entry;
-  if (!DecodeFields(stored, entry)) return;
+Caller Caller::Of(const client::Up& up) {
+  Caller caller{.port = up.peer_port, .local_port = up.local_port};
+  for (const std::string& text : up.peer_addresses) caller.addresses.push_back(IpAddress::Parse(text).value());
+  std::ranges::sort(caller.addresses);
+  return caller;
+}
+
+void SourcePorts::Load(const Entry& entry) {
   Enter(entry);
   MarkIdle(slots_.at(entry.port));
 }
@@ -30,21 +35,32 @@ bool SourcePorts::IsUsable(uint16_t port) const {
          std::ranges::count(settings_.reserved_ports, port) == 0;
 }
 
-std::optional<uint16_t> SourcePorts::FindFormer(const Caller& caller) const {
-  if (const auto same = by_caller_.find(caller); same != by_caller_.end()) return same->second;
-  if (caller.port < kFirstEphemeral) return std::nullopt;
-  for (auto idle = idle_callers_.lower_bound({caller.addresses, kFirstEphemeral});
-       idle != idle_callers_.end() && idle->addresses == caller.addresses; ++idle) {
-    if (idle->local_port == caller.local_port) return by_caller_.at(*idle);
-  }
-  return std::nullopt;
+// A peer may come back with other addresses. Two hosts may list one private address, so it is not enough that the
+// lists overlap.
+bool SourcePorts::MayTakeOwn(const Caller& caller, const IpAddress& from) const {
+  if (!IsUsable(caller.port)) return false;
+  const auto found = slots_.find(caller.port);
+  if (found == slots_.end()) return true;
+  const Caller& holder = found->second.entry.caller;
+  const bool is_same_host =
+      std::ranges::binary_search(holder.addresses, from) || std::ranges::includes(caller.addresses, holder.addresses);
+  return found->second.idle_since != 0 && holder.port == caller.port && holder.local_port == caller.local_port &&
+         is_same_host;
+}
+
+// A peer that dials from an ephemeral port has probably had another before.
+std::string SourcePorts::FormerBackendOf(const Caller& caller) const {
+  if (const auto same = by_caller_.find(caller); same != by_caller_.end()) return slots_.at(same->second).entry.backend;
+  if (caller.port < kFirstEphemeral) return "";
+  const auto idle = idle_callers_.lower_bound({caller.addresses, kFirstEphemeral});
+  const bool is_of_host = idle != idle_callers_.end() && idle->addresses == caller.addresses;
+  return is_of_host ? slots_.at(by_caller_.at(*idle)).entry.backend : "";
 }
 
 // The search begins at a hash, so that most peers get the same port even after the pair has lost its state.
 std::optional<uint16_t> SourcePorts::FindFree(const Caller& caller) const {
   constexpr uint32_t kCount = PoolSettings::kFirstCheckPort - PoolSettings::kFirstSourcePort;
   const auto is_free = [&](uint16_t port) { return !slots_.contains(port) && IsUsable(port); };
-  if (is_free(caller.port)) return caller.port;
   const uint32_t start = Crc32c(caller.addresses.front().octets, caller.port) % kCount;
   for (uint32_t step = 0; step < kCount; ++step) {
     const auto port = static_cast<uint16_t>(PoolSettings::kFirstSourcePort + (start + step) % kCount);
@@ -53,11 +69,21 @@ std::optional<uint16_t> SourcePorts::FindFree(const Caller& caller) const {
   return std::nullopt;
 }
 
-std::optional<uint16_t> SourcePorts::Assign(const Caller& caller) {
-  std::optional<uint16_t> port = FindFormer(caller);
-  const std::string backend = port ? slots_.at(*port).entry.backend : "";
-  if (port && slots_.at(*port).idle_since == 0) return port;
-  if (port) Forget(*port);
+std::optional<uint16_t> SourcePorts::Assign(const Caller& caller, const IpAddress& from) {
+  std::string backend = FormerBackendOf(caller);
+  std::optional<uint16_t> port;
+  if (const auto same = by_caller_.find(caller); same != by_caller_.end()) {
+    port = same->second;
+    if (slots_.at(*port).idle_since == 0) return port;
+    Forget(*port);
+  }
+  if (MayTakeOwn(caller, from)) {
+    port = caller.port;
+    if (const Entry* const former = Find(*port)) {
+      backend = former->backend;
+      Forget(*port);
+    }
+  }
   if (!port || !IsUsable(*port)) port = FindFree(caller);
   if (!port && !idle_ports_.empty()) {
     Forget(idle_ports_.begin()->second);
@@ -67,6 +93,16 @@ std::optional<uint16_t> SourcePorts::Assign(const Caller& caller) {
   Enter({*port, caller, backend});
   batch_.Put(Kind::kSourcePort, *port, slots_.at(*port).entry);
   return port;
+}
+
+std::optional<uint16_t> SourcePorts::Replace(uint16_t port) {
+  Entry entry = slots_.at(port).entry;
+  const std::optional<uint16_t> next = FindFree(entry.caller);
+  if (!next) return std::nullopt;
+  Forget(std::exchange(entry.port, *next));
+  Enter(entry);
+  batch_.Put(Kind::kSourcePort, *next, entry);
+  return next;
 }
 
 void SourcePorts::Hold(uint16_t port) {

@@ -14,6 +14,7 @@ struct Caller {
   uint16_t port = 0;
   uint16_t local_port = 0;
 
+  static Caller Of(const client::Up& up);
   std::string address() const { return addresses.empty() ? "" : addresses.front().ToString(); }
   friend auto operator<=>(const Caller&, const Caller&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.addresses, self.port, self.local_port); }
@@ -21,8 +22,8 @@ struct Caller {
 
 // The port from which the backends see each peer, and the backend that it has last had. Both outlast its association.
 //
-// A peer keeps its own port if that is free. One that dials from an ephemeral port is known by its addresses alone, as
-// long as those have an entry which is not in use.
+// A backend may know a peer by that port alone. So a peer gets its own port whenever that is free, and never one that
+// stands for another peer, even one that is away.
 class SourcePorts {
  public:
   struct Entry {
@@ -35,13 +36,15 @@ class SourcePorts {
 
   SourcePorts(const PoolSettings& settings, Batch& batch) : settings_(settings), batch_(batch) {}
 
-  void Load(ByteView stored);
-  // It is in use until it is released. Returns nothing if every port is.
-  std::optional<uint16_t> Assign(const Caller& caller);
+  void Load(const Entry& entry);
+  // It is in use until it is released. Returns nothing if every port is. The handshake has come `from` that address.
+  std::optional<uint16_t> Assign(const Caller& caller, const IpAddress& from);
   void Hold(uint16_t port);
   void Release(uint16_t port);
   // Another application has it.
   void Ban(uint16_t port) { banned_.insert(port); }
+  bool IsUsable(uint16_t port) const;
+  std::optional<uint16_t> Replace(uint16_t port);  // that is in use, and no longer usable
 
   const Entry* Find(uint16_t port) const;
   void NoteBackend(uint16_t port, const std::string& backend);
@@ -52,8 +55,8 @@ class SourcePorts {
     uint64_t idle_since = 0;  // zero while it is in use
   };
 
-  bool IsUsable(uint16_t port) const;
-  std::optional<uint16_t> FindFormer(const Caller& caller) const;
+  bool MayTakeOwn(const Caller& caller, const IpAddress& from) const;
+  std::string FormerBackendOf(const Caller& caller) const;
   std::optional<uint16_t> FindFree(const Caller& caller) const;
   void Enter(const Entry& entry);
   void MarkIdle(Slot& slot);

@@ -47,6 +47,7 @@ struct Status {
   bool accepts = false;  // new associations
   size_t peers = 0;
   size_t open_requests = 0;
+  size_t waiting_for_list = 0;  // messages that are given up, and that the export does not have yet
 };
 
 struct Command {

@@ -7,8 +7,7 @@ namespace {
 
 using exec::Party;
 
-// A backend that routes between its peers needs them all, before their data comes.
-constexpr Duration kOthersFollowWithin = 1s, kOthersStepWithin = 10ms;
+constexpr Duration kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 constexpr size_t kLargestReset = 256 * kKiB;
 
@@ -91,13 +90,32 @@ bool Succession::OnWritten(client::Message& message, bool is_backend_left) {
     const exec::Replay::Treatment treatment =
         replay_->OnWritten(message.payload, message.payload_protocol, message.stream);
     const bool keeps_state = shared_.settings.on_move == OnMove::kKeep;
-    if (treatment == kFailed) ends_.GiveUp("its new backend has rejected the opening exchange");
+    if (treatment == kFailed && !is_backend_left) OnRejected();
     if (treatment == kChanged && !keeps_state)
       ends_.GiveUp("its new backend serves other identities or areas than it was told");
     if (treatment != kPass) return false;
   }
-  // A backend that we leave announces the loss of its other peers, which are only moving too. They may be a step ahead.
-  return !is_backend_left || !IsRoutingNews(ProtocolOf(message), message.payload);
+  return !is_backend_left || !IsRoutingNews(ProtocolOf(message), message.payload) || !Defer(message);
+}
+
+// A backend that was only cut off takes our dial for a restart of the former leg, and may still have that session.
+void Succession::OnRejected() {
+  if (std::exchange(was_rejected_, true)) return ends_.GiveUp("its new backend has rejected the opening exchange");
+  ends_.MoveAgain();
+}
+
+// A backend that we leave announces the loss of its other peers, which are only moving too. Such news cannot be told
+// from true news, so the next backend is asked about the same destinations. It announces the state of an AS by itself.
+bool Succession::Defer(const client::Message& news) {
+  constexpr size_t kMostBytesOfAudits = 64 * kKiB;
+  const std::optional<Bytes> audit = AuditOf(news.payload);
+  if (!audit) return true;
+  const exec::Letter letter{*audit, news.payload_protocol};
+  if (std::ranges::count(audits_, letter) != 0) return true;
+  if (EncodedSize(audits_, letter) > kMostBytesOfAudits) return false;
+  audits_.push_back(letter);
+  is_changed_ = true;
+  return true;
 }
 
 void Succession::OnSendingToPeer(const client::Message& message) { Observe(Party::kProgram, message); }
@@ -134,7 +152,9 @@ bool Succession::EndsWithAssociation(const client::Message& message, bool is_for
 
 void Succession::SetMoving(bool is_moving) {
   if (is_moving && shared_.moving.insert(this).second) shared_.order.Add(*this, transcript_);
-  if (!is_moving && shared_.moving.erase(this) != 0 && shared_.moving.empty()) shared_.order = {};
+  if (is_moving || shared_.moving.erase(this) == 0) return;
+  shared_.progressed_at = shared_.now;
+  if (shared_.moving.empty()) shared_.order = {};
 }
 
 const exec::Replay* Succession::begun_replay() const { return replay_ && ends_.has_backend() ? &*replay_ : nullptr; }
@@ -167,6 +187,7 @@ void Succession::BeginMove() {
 }
 
 void Succession::OnBackendUp() {
+  if (is_moving()) shared_.progressed_at = shared_.now;
   if (!replay_) SetMoving(false);
 }
 
@@ -251,30 +272,35 @@ void Succession::Step() {
   if (is_replay_held_) return;
   const Instant opened_at = std::max(ends_.backend_opened_at(), replay_freed_at_);
   const bool is_held_back = shared_.order.HoldsBack(*this, transcript_, shared_.moving) &&
-                            !ends_.IsPast(opened_at + shared_.settings.dead_after / 2);
+                            !ends_.IsPast(std::max(opened_at, shared_.progressed_at) + shared_.settings.dead_after / 2);
   if (is_held_back) ends_.WakeAt(shared_.now + kOthersStepWithin);
   if (replay_->has_due() && !is_held_back && ends_.HasRoomToBackend()) {
     for (exec::Letter& letter : replay_->TakeDue()) ends_.SendOwnToBackend(std::move(letter));
     is_changed_ = true;
   }
   if (!released_at_ && (!replay_->done() || replay_->has_due())) {
-    if (ends_.IsPast(opened_at + 2 * shared_.settings.dead_after))
+    if (ends_.IsPast(std::max(opened_at, shared_.progressed_at) + 2 * shared_.settings.dead_after))
       ends_.GiveUp("its new backend has not answered the opening exchange");
     return;
   }
   SetMoving(false);
   const bool has_room = ends_.has_peer() && ends_.HasRoomToPeer();
   replayed_at_ = replayed_at_.value_or(shared_.now);
+  // A backend that routes between its peers needs them all before their data comes, for as long as their move goes on.
   const bool needs_others = transcript_.protocol() == exec::Protocol::kM3ua || replay_->is_of_relay();
-  if (!released_at_ && needs_others && !shared_.moving.empty() && !ends_.IsPast(*replayed_at_ + kOthersFollowWithin))
+  if (!released_at_ && needs_others && !shared_.moving.empty() &&
+      !ends_.IsPast(std::max(*replayed_at_, shared_.progressed_at) + shared_.settings.dead_after))
     return;
   released_at_ = released_at_.value_or(shared_.now);
+  was_rejected_ = false;
   // A new Origin-State-Id tells a Diameter peer that the sessions are gone. A relay has none.
   hides_restart_ =
       transcript_.origin_state() != 0 && (shared_.settings.on_move == OnMove::kKeep || replay_->is_of_relay());
   if (!ends_.IsPast(*released_at_ + kAnnouncementsFollowWithin) || !has_room) return;
   replay_->EndQuiet();
   SendToPeer(replay_->TakeNews());
+  is_changed_ |= !audits_.empty();
+  for (exec::Letter& audit : std::exchange(audits_, {})) ends_.SendOwnToBackend(std::move(audit));
   if (!replay_->is_spent()) return;
   replay_.reset();
   is_changed_ = true;

@@ -23,6 +23,7 @@ class Succession {
     Batch& batch;
     absl::flat_hash_set<Succession*> moving;    // Each has lost one backend, and is not ready on the next.
     exec::RegistrationOrder<Succession> order;  // of their replays
+    Instant progressed_at = kLongAgo;           // when one of those last got a leg, or finished its replay
     uint64_t moment = 0;                        // see exec::Seniority
     exec::RadioNodes<Succession> radio_nodes;
     std::vector<Association> woken;  // Another association of its node has made a step due for each of these peers.
@@ -102,12 +103,15 @@ class Succession {
 
   // They end the bridge's entry in the table.
   static void Fields(auto& self, auto&& visit) {
-    visit(self.hides_restart_, self.saved_transcript_, self.replay_, self.reset_, Appended(self.saved_progress_));
+    visit(self.hides_restart_, self.saved_transcript_, self.replay_, self.reset_, Appended(self.saved_progress_),
+          Appended(self.audits_));
   }
 
  private:
   void Observe(exec::Party from, const client::Message& message);
   void SendToPeer(std::vector<exec::Letter> letters);
+  void OnRejected();
+  bool Defer(const client::Message& news);  // Returns false if it cannot.
   bool NeedsReset() const;
   bool is_flushing() const { return reset_ && reset_->is_flushing(); }
   void StepReset();
@@ -124,12 +128,14 @@ class Succession {
   std::optional<exec::Replay> replay_;
   std::optional<exec::Reset> reset_;
   exec::Reset::Progress saved_progress_;
+  std::vector<exec::Letter> audits_;  // for the next backend
 
   exec::Transcript transcript_;
   bool is_changed_ = false;
   std::optional<Instant> replayed_at_;
   std::optional<Instant> released_at_;  // for the peer's messages, after a replay
   bool must_move_ = false;              // Another association of its radio node has.
+  bool was_rejected_ = false;           // The last replay was.
   bool is_replay_held_ = false;
   Instant replay_freed_at_ = kLongAgo;
   std::optional<client::Ticket> last_sends_in_;  // to the peer: the first commit from that ticket on

@@ -131,6 +131,7 @@ Outcome ExportBacklog(const RemoteMailbox& mailbox) {
 // It prints all that it has found, even if it fails.
 Outcome ExportOneList(const host::Config& config, const Pair& pair, const RemoteMailbox& mailbox,
                       const MailboxOptions& options) {
+  const absl::Status listed = AwaitPoolsListing(pair, options.application);
   absl::StatusOr<std::vector<RemoteMailbox::Entry>> set_aside = mailbox.Read(/*waiting=*/false, {});
   if (!set_aside.ok()) return set_aside.status();
   aside::OneList list(options.application, {options.retained, {options.names.begin(), options.names.end()}});
@@ -138,6 +139,7 @@ Outcome ExportOneList(const host::Config& config, const Pair& pair, const Remote
   absl::Status status = GatherRetained(config, pair, options.application, list);
   const std::optional<std::string> missing = list.MissingName();
   if (options.names.empty() || missing) status.Update(CheckThatNoneIsSpooled(pair, options.application));
+  if (options.names.empty() || missing) status.Update(listed);
   if (missing && status.ok())
     return absl::NotFoundError(fmt::format("No message named {} is set aside or retained.", *missing));
   status.Update(list.Print(time(nullptr), status.ok(), [](const std::string& line) { std::puts(line.c_str()); }));

@@ -150,6 +150,25 @@ absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& applica
       "The list from before the pair lost its state may be on machine {}, which is away.", awaited.front()));
 }
 
+absl::Status AwaitPoolsListing(const Pair& pair, const std::string& application) {
+  const Node& primary = **pair.Primary();
+  absl::StatusOr<Json> status = *primary.status;
+  for (const Instant give_up = host::Now() + 3s; status.ok(); status = ParseReply(primary.client.Query("/status"))) {
+    size_t waiting = 0;
+    for (const Json& pool : status->value("pools", Json::array()))
+      waiting += pool.at("name") == application ? pool.value("waiting_for_list", size_t{0}) : 0;
+    if (waiting == 0) return absl::OkStatus();
+    if (host::Now() >= give_up) {
+      return absl::FailedPreconditionError(
+          fmt::format("The export lacks at least {} messages, which wait for room in the list. Keep it, drop what it "
+                      "has with `hitless mailbox drop`, and export again.",
+                      waiting));
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  return status.status();
+}
+
 void AwaitEndOfReaders(const Pair& pair, const std::string& application) {
   WaitWhile(pair, application, "has_paused_reader");
 }

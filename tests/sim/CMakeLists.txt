@@ -76,7 +76,8 @@ add_test(NAME sim.keeps_the_table_of_a_relay COMMAND hitless-sim --class relays 
          "application: send on another's association")
 add_test(NAME sim.proxies_through_faults COMMAND hitless-sim --class proxy --seeds 200 --reach
          "proxy: request repeated" "proxy: opening replayed" "proxy: Reset acknowledged" "proxy: message set aside"
-         "proxy: unread message found among the copies" "proxy: close passed on" "proxy: handshake refused")
+         "proxy: unread message found among the copies" "proxy: close passed on" "proxy: handshake refused"
+         "proxy: accept queue full" "proxy: copies spared")
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)
 add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops --seeds 300 --reach
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")

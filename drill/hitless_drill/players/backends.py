@@ -25,7 +25,8 @@ def pool_of(setting: Setting) -> dict[str, object]:
     """The table of the gateway's configuration."""
     own = [address_of(setting, index) for index in range(setting.workload.application.backends)]
     hosts = [f"[{each}]" if ":" in each else each for each in own]
-    return {"backends": [f"{each}:{addresses.SCTP_PORT}" for each in hosts], "udp_port": setting.network.udp_port}
+    backends = [f"{each}:{addresses.SCTP_PORT}" for each in hosts]
+    return {"backends": backends, "balance": "spread", "udp_port": setting.network.udp_port}
 
 
 class Backends:

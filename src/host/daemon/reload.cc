@@ -8,6 +8,7 @@
 #include "host/config/objections.h"
 #include "host/config/parts.h"
 #include "host/config/settings.h"
+#include "log/replica.h"
 
 namespace hitless::host {
 namespace {
@@ -49,6 +50,29 @@ absl::Status CheckKeysKeepThePairTogether(Daemon& daemon, const Config& running,
       "next: add the new key as spare_key_file, exchange the two, and remove the spare");
 }
 
+// A pool cannot go on with an application's associations. It would end them, and set their messages aside.
+absl::Status CheckNewPoolsTakeNothingOver(Daemon& daemon, const Config& running, const Config& loaded) {
+  for (const proxy::PoolSettings& pool : loaded.pools) {
+    if (std::ranges::count(running.pools, pool.name, &proxy::PoolSettings::name) != 0) continue;
+    const std::optional<bool> is_in_use = daemon.OnLoop([&daemon, name = pool.name] {
+      const log::Replica& copy = *daemon.gateway().node().copies().front();
+      const mailbox::Mailbox* const mailbox = copy.mailboxes.Find(name);
+      if (mailbox && mailbox->size() + mailbox->aside().size() != 0) return true;
+      const auto& table = copy.associations.table();
+      for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
+        if (tcb->application == name) return true;
+      }
+      return false;
+    });
+    if (is_in_use == false) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "nothing was changed, because the application '{0}' still has messages or associations, which the new pool of "
+        "that name would take from it. Give the pool another name",
+        pool.name));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run) {
@@ -83,6 +107,7 @@ absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run) {
   }
 
   if (absl::Status keys = CheckKeysKeepThePairTogether(daemon, *running, *loaded); !keys.ok()) return keys;
+  if (absl::Status pools = CheckNewPoolsTakeNothingOver(daemon, *running, *loaded); !pools.ok()) return pools;
 
   // What can fail comes first. A socket that was opened for nothing does no harm.
   const auto arbiter = LogInAgain(*loaded, changed);

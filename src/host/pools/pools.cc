@@ -116,6 +116,7 @@ PoolJson ToJson(std::span<const PoolReport> reports) {
                      {"accepts", status->accepts},
                      {"peers", status->peers},
                      {"open_requests", status->open_requests},
+                     {"waiting_for_list", status->waiting_for_list},
                      {"backends", PoolJson::array()}};
     for (const proxy::BackendStatus& backend : status->backends) pool["backends"].push_back(ToJson(backend));
     proxy::Counters::Each(counters, [&](const char* counter, const char*, uint64_t value) { pool[counter] = value; });

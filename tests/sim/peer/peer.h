@@ -29,7 +29,10 @@ class Peer final : public Remote {
   // Forgets the association without a word.
   void Restart();
 
-  bool HasOffered(const Packet& echo) const { return offers_.contains(Reader(echo.chunks.front().value).U32()); }
+  bool HasOffered(const Packet& echo) const {
+    const auto found = offers_.find(Reader(echo.chunks.front().value).U32());
+    return found != offers_.end() && found->second.terms.own_tag == echo.tag;
+  }
   const PeerProfile& profile() const override { return profile_; }
   const PeerAssociation* association() const { return association_.get(); }
   Conversation conversation() const { return conversation_; }

@@ -43,6 +43,7 @@ void ProxyBook::Bind(Conversation peers, Conversation leg_number) {
   if (peer.other != 0) run_.Count("proxy: opening replayed");
   peer.other = std::max(peer.other, leg_number);
   peer.is_disturbed |= leg.is_disturbed;
+  peer.may_end |= leg.has_refusal_on_its_way && peer.dialect == Dialect::kPlain;
   if (IsOfLostLineage(peer) || IsOfLostLineage(leg)) return;
   run_.Require(source_ports_.try_emplace({leg.lineage, peer.owner}, leg.source_port).first->second == leg.source_port &&
                    peers_.try_emplace({leg.lineage, leg.source_port}, peer.owner).first->second == peer.owner,
@@ -119,7 +120,7 @@ std::optional<std::string> ProxyBook::Outstanding(const Listed& listed) {
     if (is_listed && !entry.is_read)
       run_.Count(listed.set_aside.contains(number) ? "proxy: message set aside"
                                                    : "proxy: unread message found among the copies");
-    if (is_listed || listed.voided.contains(number) || IsOfLostLineage(writer)) continue;
+    if (is_listed || IsOfLostLineage(writer)) continue;
     if ((entry.is_acknowledged || !writer.ending) && !entry.is_read)
       return fmt::format("letter {} is neither read nor listed", number);
     const bool is_request = writer.dialect == Dialect::kDiameter && !writer.is_backends;
@@ -133,8 +134,9 @@ std::optional<std::string> ProxyBook::Outstanding(const Listed& listed) {
     const auto is_its_next_leg = [&](const Talk& each) {
       return each.is_backends && !each.ending && each.source_port == talks_[talk.other].source_port;
     };
+    // A backend's close of an open session is a move, since its death looks the same.
     const bool has_moved =
-        !talk.is_backends && talks_[talk.other].may_pass_for_death && std::ranges::any_of(talks_, is_its_next_leg);
+        !talk.is_backends && talk.dialect != Dialect::kPlain && std::ranges::any_of(talks_, is_its_next_leg);
     if (talks_[talk.other].ending && must_follow && !has_moved)
       return fmt::format("conversation {} has outlived its other leg", number);
   }

@@ -35,14 +35,13 @@ class ProxyBook {
     bool may_move = false;      // a backend's
     bool is_disturbed = false;  // so its letters are not timed
     bool is_closed_on_purpose = false;
-    bool may_pass_for_death = false;  // that close
-    uint32_t losses = 0;              // of a peer's backends
+    bool has_refusal_on_its_way = false;
+    uint32_t losses = 0;  // of a peer's backends
   };
   // What the operator is shown.
   struct Listed {
     std::set<uint32_t> set_aside;
     std::set<uint32_t> in_doubt;  // among the copies
-    std::set<uint32_t> voided;
   };
 
   ProxyBook(Run& run, const Circumstances& circumstances) : run_(run), circumstances_(circumstances) {}

@@ -47,14 +47,11 @@ void Speaker::OnEstablished(Conversation conversation) {
 }
 
 void Speaker::OnEnded(Conversation conversation, Ending ending) {
-  // A message is delivered once an end has closed its association with the program alive, whatever becomes of that
-  // later. A backend that the proxy has left is stopped, with what it has not read.
+  // What is unread stays in the socket, and its program may yet read it or die. A backend that the proxy has left is
+  // stopped, with what it has not read.
   const ProxyBook::Talk &ended = book_[conversation], &peers = book_[ended.other];
   const bool is_left = ended.may_move && !ended.is_closed_on_purpose && !peers.is_closed_on_purpose && !peers.ending;
   if (is_left) std::erase_if(unread_, [&](const auto& each) { return each.first == conversation; });
-  for (const auto& [at, saying] : unread_) {
-    if (saying.kind == Saying::Kind::kData && at == conversation) book_.OnRead(saying.number);
-  }
   // The refusal of an earlier INIT can be overtaken by the handshake that followed it.
   const Weather& weather = site_.plan.weather[Index(Wire::kPeers)];
   if (ending == Ending::kAborted && weather.straggling > 0 && run_.now() < established_at_ + weather.straggle &&
@@ -151,8 +148,15 @@ void Backend::OnPacket(const IpAddress& from, ByteView bytes) {
   Speaker*& speaker = by_port_[packet.source_port];
   if (speaker && speaker->is_dead && !speaker->stack().association()) speaker = nullptr;
   const bool opens = packet.Has(ChunkType::kInit) || packet.Has(ChunkType::kCookieEcho);
-  if (opens && state_ == State::kKilled) {
-    const uint32_t tag = packet.Has(ChunkType::kInit) ? Reader(packet.chunks.front().value).U32() : packet.tag;
+  while (!accepts_at_.empty() && accepts_at_.front() <= site_.run.now()) accepts_at_.pop_front();
+  const bool joins_queue = packet.Has(ChunkType::kCookieEcho) && !(speaker && speaker->talk());
+  const bool overflows = joins_queue && accepts_at_.size() >= backlog;
+  if (overflows) site_.run.Count("proxy: accept queue full");
+  // An INIT and a cookie both begin with the gateway's tag.
+  const uint32_t dial = opens ? Reader(packet.chunks.front().value).U32() : 0;
+  if (overflows || (opens && state_ == State::kKilled)) {
+    refused_dials_.insert(dial);
+    const uint32_t tag = packet.Has(ChunkType::kInit) ? dial : packet.tag;
     const uint8_t flags = packet.Has(ChunkType::kInit) ? 0 : kTagReflected;
     return site_.segment.FromPeer(profile_, from,
                                   {profile_.port, packet.source_port, tag, {{ChunkType::kAbort, flags}}});
@@ -165,11 +169,14 @@ void Backend::OnPacket(const IpAddress& from, ByteView bytes) {
     speaker->is_rejected = rejects_checks && packet.source_port >= proxy::PoolSettings::kFirstCheckPort;
     speaker->on_began = [this](ProxyBook::Talk& talk) { talk.may_move = talk.is_disturbed = is_shedding; };
   }
-  // If its ABORT was lost, the next has no cause.
-  if (!opens && !speaker->talk()) book_[speaker->stack().conversation()].may_pass_for_death = true;
   // A cookie of an earlier process is not valid.
   if (packet.Has(ChunkType::kCookieEcho) && !speaker->stack().HasOffered(packet)) return;
   speaker->stack().OnPacket(from, bytes);
+  if (!joins_queue || !speaker->talk()) return;
+  accepts_at_.push_back((accepts_at_.empty() ? site_.run.now() : accepts_at_.back()) + accept_takes);
+  // The refusal of a handshake can be overtaken by its repeat, and then aborts the association.
+  ProxyBook::Talk& talk = *speaker->talk();
+  if (refused_dials_.contains(dial)) talk.may_move = talk.is_disturbed = talk.has_refusal_on_its_way = true;
 }
 
 void Backend::Become(State state) {

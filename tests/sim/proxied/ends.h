@@ -66,6 +66,8 @@ class Backend final : public Remote {
   State state() const { return state_; }
   std::vector<Speaker*> speakers() const;  // that are alive, and have an association
 
+  size_t backlog = SIZE_MAX;  // Linux aborts a handshake that finds so many associations waiting to be accepted.
+  Duration accept_takes{};
   bool rejects_checks = false;  // as osmo-stp does
   bool is_shedding = false;     // The operator has asked for its peers to be moved, and may have taken that back.
 
@@ -75,6 +77,8 @@ class Backend final : public Remote {
   const PeerProfile& profile_;
   size_t index_;
   State state_ = State::kListening;
+  std::deque<Instant> accepts_at_;  // the accept queue
+  std::set<uint32_t> refused_dials_;
   std::deque<Speaker> all_;
   std::map<uint16_t, Speaker*> by_port_;
 };

@@ -27,13 +27,17 @@ ProxyScene::ProxyScene(Site& site) : site_(site), run_(site.run), out_until_(sit
   settings_ = {.name = std::string(kApplicationName),
                .ports = {port},
                .reserved_ports = {port},
-               .balance = run_.dice.Percent(80) ? proxy::Balance::kSpread : proxy::Balance::kTogether,
-               .retain_for = 1h};
+               .balance = static_cast<proxy::Balance>(run_.dice.Below(3)),
+               .retain_for = run_.dice.OneOf<Duration>({1s, 1h})};
   for (const PeerProfile& profile : site.plan.backends) {
     settings_.backends.push_back({fmt::format("backend-{}", backends_.size()), profile.addresses, profile.port,
                                   static_cast<uint32_t>(run_.dice.Between(1, 3))});
     site.segment.Attach(backends_.emplace_back(site, book_, profile, backends_.size()));
     backends_.back().rejects_checks = run_.dice.Percent(25);
+    if (run_.dice.Percent(50)) {
+      backends_.back().backlog = run_.dice.Between(1, 2);
+      backends_.back().accept_takes = run_.dice.Spread(1ms, 200ms);
+    }
   }
   for (const PeerProfile& profile : site.plan.callers) {
     const ProxyBook::Talk talk{.owner = peers_.size(), .dialect = static_cast<Dialect>(run_.dice.Below(4))};
@@ -113,14 +117,14 @@ void ProxyScene::Upset() {
   Speaker* const speaker = run_.dice.Percent(50) ? &peers_[run_.dice.Below(peers_.size())] : AnyLeg();
   if (!speaker || !speaker->talk() || !speaker->is_reading()) return;
   Disturb(*speaker->talk());
-  if (run_.dice.Percent(50)) return StopReading(*speaker);
+  if (run_.dice.Percent(50)) return StopReading(*speaker, run_.dice.Spread(100ms, 5s));
   speaker->talk()->is_backends ? EndFromBackend(*speaker) : EndFromPeer(*speaker);
 }
 
-void ProxyScene::StopReading(Speaker& speaker) {
+void ProxyScene::StopReading(Speaker& speaker, Duration how_long) {
   run_.Trace("fault", "conversation {} stops reading", speaker.stack().conversation());
   speaker.SetReading(false);
-  Later(run_.dice.Spread(100ms, 5s), [&speaker] { speaker.SetReading(true); });
+  Later(how_long, [&speaker] { speaker.SetReading(true); });
 }
 
 void ProxyScene::EndFromPeer(Speaker& peer) {
@@ -134,7 +138,6 @@ void ProxyScene::EndFromPeer(Speaker& peer) {
 void ProxyScene::EndFromBackend(Speaker& leg) {
   run_.Trace("fault", "conversation {} is ended by its backend", leg.stack().conversation());
   leg.talk()->is_closed_on_purpose = book_[leg.talk()->other].may_end = true;
-  leg.talk()->may_pass_for_death = backends_[leg.talk()->owner].rejects_checks;
   leg.stack().Act(
       [&](PeerAssociation& each) { run_.dice.Percent(50) ? each.Shutdown() : each.Abort(/*says_why=*/true); });
 }
@@ -162,9 +165,24 @@ void ProxyScene::BeginOutage(Backend& backend, size_t index, bool loses_state) {
   }
 }
 
+// A backend may hang first, for longer than its copies' ring, while its kernel acknowledges and completes closes.
 void ProxyScene::Outage() {
+  const size_t index = run_.dice.Below(backends_.size());
+  if (out_until_[index] == kNever) return;
+  if (run_.dice.Percent(80)) return PutOut(index);
+  const Duration hang = run_.dice.Between(1s, 15s);
+  run_.Trace("fault", "backend {} hangs", index);
+  for (Speaker* const leg : backends_[index].speakers()) {
+    if (leg->talk()->other == 0 || !leg->is_reading()) continue;
+    Disturb(*leg->talk());
+    StopReading(*leg, hang + 1s);
+  }
+  Later(hang, [this, index] { PutOut(index); });
+}
+
+void ProxyScene::PutOut(size_t index) {
   using enum proxy::Command::Kind;
-  const size_t index = run_.dice.Below(backends_.size()), how = run_.dice.Below(5);
+  const size_t how = run_.dice.Below(5);
   Backend& backend = backends_[index];
   if (out_until_[index] == kNever) return;
   run_.Trace("fault", "backend {} is {}", index,
@@ -176,7 +194,7 @@ void ProxyScene::Outage() {
     backend.is_shedding = true;
     if (run_.dice.Percent(50)) {  // It hangs.
       for (Speaker* const leg : backend.speakers()) {
-        if (leg->is_reading()) StopReading(*leg);
+        if (leg->is_reading()) StopReading(*leg, run_.dice.Spread(100ms, 5s));
       }
     }
     Command(how == 3 ? kEmpty : kRemove, index);
@@ -210,16 +228,35 @@ ProxyBook::Listed ProxyScene::Listed() const {
   ProxyBook::Listed listed;
   for (const sctp::Send& send : SendsIn(replica, mailbox::AsideQueue::kSuffix))
     listed.set_aside.insert(letter_in(mailbox::AsideQueue::ItemIn(send).value()));
-  std::map<uint64_t, std::set<uint32_t>> by_reader;
+  std::map<uint64_t, std::map<uint64_t, uint32_t>> by_reader;  // and TSN
+  std::vector<mailbox::NeverSent> never_sent;
+  std::set<uint64_t> lost;
   for (const sctp::Send& send : SendsIn(replica, mailbox::RetainedReads::kSuffix)) {
     const Payload encoded = send.message.payload.Flat();
     const mailbox::RetainedBlock block(encoded.view());
+    const mailbox::BlockNotes& notes = block.notes.value();
     for (size_t index = 0; index < block.messages.size(); ++index)
-      by_reader[block.notes.value().readers.at(index)].insert(letter_in(block.ItemAt(index)));
-    for (const uint64_t reader : block.notes.value().lost_readers) listed.in_doubt.merge(by_reader[reader]);
+      by_reader[notes.readers.at(index)][block.messages[index].tsn] = letter_in(block.ItemAt(index));
+    lost.insert(notes.lost_readers.begin(), notes.lost_readers.end());
+    std::ranges::copy(notes.never_sent, std::back_inserter(never_sent));
+    if (notes.is_spared) run_.Count("proxy: copies spared");
   }
-  listed.voided = by_reader[0];
+  for (const auto& [reader, tsn] : never_sent) by_reader[reader].erase(tsn);
+  for (const uint64_t reader : lost) {
+    for (const auto& [tsn, letter] : by_reader[reader]) listed.in_doubt.insert(letter);
+  }
   return listed;
+}
+
+bool ProxyScene::AreSplit() {
+  const auto goes_together = [&](Speaker* leg) {
+    const ProxyBook::Talk& talk = *leg->talk();
+    const bool routes = talk.dialect == Dialect::kM3ua || talk.dialect == Dialect::kNgap;
+    return talk.other != 0 && (settings_.balance == proxy::Balance::kTogether ||
+                               (settings_.balance == proxy::Balance::kByProtocol && routes));
+  };
+  const auto has_some = [&](const Backend& each) { return std::ranges::any_of(each.speakers(), goes_together); };
+  return std::ranges::count_if(backends_, has_some) > 1;
 }
 
 std::optional<std::string> ProxyScene::Unsettled() {
@@ -235,6 +272,7 @@ std::optional<std::string> ProxyScene::Unsettled() {
   size_t legs = 0;
   for (const Backend& backend : backends_) legs += backend.speakers().size() + (backend.rejects_checks ? 1 : 0);
   if (legs != peers_.size() + backends_.size()) return "the backends have other associations than peers and checks";
+  if (AreSplit()) return "peers that go together are on several backends";
   if (std::optional<std::string> outstanding = book_.Outstanding(Listed())) return outstanding;
   return status.open_requests == 0 ? std::nullopt : std::optional("the proxy holds a request for ever");
 }

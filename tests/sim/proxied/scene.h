@@ -25,14 +25,16 @@ class ProxyScene {
   void Upset();
   void EndFromPeer(Speaker& peer);
   void EndFromBackend(Speaker& leg);
-  void StopReading(Speaker& speaker);
+  void StopReading(Speaker& speaker, Duration how_long);
   void Disturb(ProxyBook::Talk& talk);
 
   void Outage();
+  void PutOut(size_t index);
   void BeginOutage(Backend& backend, size_t index, bool loses_state);
   void Command(proxy::Command::Kind kind, size_t index);
   void Excuse(ProxyBook::Talk& peer) const;
   Speaker* AnyLeg();
+  bool AreSplit();
   ProxyBook::Listed Listed() const;
 
   Site& site_;

@@ -222,7 +222,8 @@ Result Agent::Adopt(int descriptor) {
   Enclosure enclosure;
   enclosure.Enclose(message, descriptor);
   if (const Result sent = RawSend(descriptors_.get(), &message, MSG_NOSIGNAL); sent < 0) return Owned{descriptor}, sent;
-  ++handle->slot().sleepers;  // Or the sidecar would not wake us for an end that is no error.
+  ++handle->slot().sleepers;    // Or the sidecar would not wake us for an end that is no error.
+  NoteWaitForRoom(descriptor);  // The program's own waits are out of our sight.
   sockets_.emplace(descriptor, Socket{*handle});
   Watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
   return descriptor;

@@ -31,6 +31,7 @@ bool Belongs(const Handle& handle, sctp_assoc_t id);
 bool HasOnlyErrorLeft(int descriptor);  // It is a socket of ours that has failed, with nothing more to read.
 bool HasSocket(bool inheritable);       // any at all, or any that outlasts an exec
 int HighestDescriptor();                // No higher one has ever been a socket of ours.
+void NoteWaitForRoom(int descriptor);
 void NoteCopy(int from, int to);
 // For a descriptor that was inherited, or came from another process.
 void NoteIfOurs(int descriptor);

@@ -13,13 +13,15 @@ namespace {
 
 using namespace hitless::exec;
 
+bool NeedsProofOfRest() { return HasCommons() && TheCommons().needs_proof_of_rest; }
+
 // Makes one of the program's waits. If a message would end it, the thread is taken to hold none meanwhile.
 //
 // Where a rest is the receipt, that needs proof. A wait without a time proves nothing. Nor does one that finds
 // something else to do, such as a store that takes a write, before the program has been seen at rest.
 int Await(bool can_sleep, const auto& is_for_input, const auto& wait, const auto& has_found_other_work) {
   const CallStart call;
-  const bool needs_proof = IsAtWork() && TheCommons().needs_proof_of_rest;
+  const bool needs_proof = IsAtWork() && NeedsProofOfRest();
   const bool ends_work = IsAtWork() && (can_sleep || !needs_proof) && is_for_input();
   const uint32_t rests = needs_proof ? TheCommons().rests.load() : 0;
   if (can_sleep && call.is_interrupted()) return errno = EINTR, -1;
@@ -48,6 +50,9 @@ int WithErrors(int epoll, epoll_event* events, int ready) {
 }
 
 int AwaitPoll(pollfd* watches, nfds_t count, bool can_sleep, const auto& wait) {
+  for (const pollfd& watch : std::span(watches, NeedsProofOfRest() ? count : 0)) {
+    if ((watch.events & POLLOUT) != 0) NoteWaitForRoom(watch.fd);
+  }
   const auto is_our_input = [](const pollfd& watch) { return (watch.events & POLLIN) != 0 && Find(watch.fd); };
   const auto is_other_work = [](const pollfd& watch) {
     return watch.revents != 0 && ((watch.revents & POLLOUT) != 0 || !Find(watch.fd));
@@ -57,7 +62,10 @@ int AwaitPoll(pollfd* watches, nfds_t count, bool can_sleep, const auto& wait) {
   return WithErrors(watches, count, Await(can_sleep, is_for_input, wait, has_found_other_work));
 }
 
-int AwaitSelect(int count, const fd_set* readable, bool can_sleep, const auto& wait) {
+int AwaitSelect(int count, const fd_set* readable, const fd_set* writable, bool can_sleep, const auto& wait) {
+  for (int descriptor = 0; writable && NeedsProofOfRest() && descriptor < std::min(count, FD_SETSIZE); ++descriptor) {
+    if (FD_ISSET(descriptor, writable)) NoteWaitForRoom(descriptor);
+  }
   const auto count_ours = [&](int most) {
     int ours = 0;
     for (int descriptor = 0; readable && ours < most && descriptor < std::min(count, FD_SETSIZE); ++descriptor) {
@@ -74,7 +82,7 @@ int AwaitEpoll(int epoll, epoll_event* events, bool can_sleep, const auto& wait)
   const auto is_other_work = [&](const epoll_event& event) {
     return (event.events & EPOLLOUT) != 0 || !Find(WatchedBy(epoll, event.data));
   };
-  const auto is_for_input = [&] { return !TheCommons().needs_proof_of_rest || WatchesOurInput(epoll); };
+  const auto is_for_input = [&] { return !NeedsProofOfRest() || WatchesOurInput(epoll); };
   const auto has_found_other_work = [&](int ready) { return std::any_of(events, events + ready, is_other_work); };
   return WithErrors(epoll, events, Await(can_sleep, is_for_input, wait, has_found_other_work));
 }
@@ -101,12 +109,12 @@ int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigse
 }
 int select(int count, fd_set* readable, fd_set* writable, fd_set* failed, timeval* timeout) {
   const auto wait = [&] { return HITLESS_NEXT(select)(count, readable, writable, failed, timeout); };
-  return AwaitSelect(count, readable, CanSleep(timeout), wait);
+  return AwaitSelect(count, readable, writable, CanSleep(timeout), wait);
 }
 int pselect(int count, fd_set* readable, fd_set* writable, fd_set* failed, const timespec* timeout,
             const sigset_t* mask) {
   const auto wait = [&] { return HITLESS_NEXT(pselect)(count, readable, writable, failed, timeout, mask); };
-  return AwaitSelect(count, readable, CanSleep(timeout), wait);
+  return AwaitSelect(count, readable, writable, CanSleep(timeout), wait);
 }
 
 int epoll_create(int size) noexcept { return NewEpoll(HITLESS_NEXT(epoll_create)(size)); }

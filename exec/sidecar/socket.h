@@ -66,7 +66,8 @@ struct Socket {
 
   uint64_t begun_before_writes = 0;  // SocketSlot::last_begun, when the writes were last collected
 
-  bool plugged = false;  // the pipe is not being read
+  bool plugged = false;              // the pipe is not being read
+  Instant found_full_at = kLongAgo;  // by a send that did not wait
   bool awaits_room = false;
   bool awaits_feeding = false;
   bool has_no_more = false;  // the end of file is on its way

@@ -1,5 +1,6 @@
 """What a program's successor gets, and what is counted. The program is sockets.py, which the test operates by hand."""
 
+import contextlib
 import itertools
 import select
 import signal
@@ -48,6 +49,14 @@ def crash(process):
     assert process.wait(TIMEOUT_S) == 128 + signal.SIGKILL
 
 
+def receive_without_a_rest(ours, *room):
+    """A receive that waited would let the sidecar take the program to be done with its earlier reads."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(BlockingIOError):
+            return ours.receive(*room, flags=socket.MSG_DONTWAIT)
+
+
 def texts(ours, count):
     return [ours.receive()[0] for _ in range(count)]
 
@@ -61,10 +70,10 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     for peer in peers:
         for text in (b"one", b"two", b"three"):
             peer.send(text)
-    assert texts(read, 2) == ["one", "two"]
+    assert (read.receive()[0], receive_without_a_rest(read)[0]) == ("one", "two")
     read.send(b"last write")
     assert peers[0].receive() == ("last write", END)
-    assert stalled.receive(2) == ("on",)
+    assert receive_without_a_rest(stalled, 2) == ("on",)
     crash(first)
     late = visit(linux, port)
     late.send(b"while nobody was there")

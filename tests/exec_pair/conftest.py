@@ -4,12 +4,24 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from _pytest.runner import runtestprotocol
 from aside import Aside
-from lab import Lab, Peer, Program
+from lab import Lab, NotStaged, Peer, Program
 from listing_peer import ListingPeer
 
 _names = (f"app{number}" for number in itertools.count())
 _ports = itertools.count(5000, 2)
+
+
+def pytest_runtest_protocol(item, nextitem):
+    """A test that has judged its case is never run again. One that cannot stage it in so many attempts fails."""
+    for _ in range(20):
+        reports = runtestprotocol(item, log=False, nextitem=nextitem or item.parent)  # The lab stays.
+        if not any(each.failed and f"{NotStaged.__name__}: " in each.longreprtext for each in reports):
+            break
+    for each in reports:
+        item.ihook.pytest_runtest_logreport(report=each)
+    return True
 
 
 @pytest.fixture(scope="session")

@@ -8,7 +8,7 @@ import time
 
 import hitless
 import pytest
-from lab import BY_REST, TIMEOUT_S, eventually
+from lab import BY_REST, TIMEOUT_S, NotStaged, eventually
 
 ECHO = """
 ours = listening().accept()[0]
@@ -48,7 +48,7 @@ def test_no_peer_sees_the_output_of_a_step_that_the_program_does_not_finish(run,
     os.close(death)
     first.wait(TIMEOUT_S)
     if was_held_up and "doubtful_commits" in first.log():
-        pytest.skip("the host held the program up for so long that its output could not wait")
+        raise NotStaged("the host held the program up for so long that its output could not wait")
     assert answers_of_a_successor(run, peer, association) == [b"request"]
     assert (len(peer.of(hitless.Up)), peer.of(hitless.Down), aside.payloads()) == (1, [], [])
     assert "Undone for 192.0.2.10" in first.log()
@@ -101,7 +101,7 @@ def test_a_message_that_kills_two_successors_is_set_aside_and_no_other(run, peer
     idle.stop()
     lives = [run_until_it_dies(run, text) for _ in range(3)]
     if any("doubtful_commits" in each.log() for each in lives):
-        pytest.skip("the host held a program up for so long that its output could not wait")
+        raise NotStaged("the host held a program up for so long that its output could not wait")
     run(text)
     assert peer.await_last(messages[-1]) == messages
     assert aside.payloads("suspect") == aside.payloads() == [b"deadly"]
@@ -116,7 +116,7 @@ def test_kills_from_outside_blame_no_message(run, peer, port, aside):
         program.await_saying("read")
         program.crash()
         if "doubtful_commits" in program.log():
-            pytest.skip("the host held the test up for so long that the program seemed to hang")
+            raise NotStaged("the host held the test up for so long that the program seemed to hang")
     assert answers_of_a_successor(run, peer, association) == [b"harmless"]
     assert aside.payloads() == []
 

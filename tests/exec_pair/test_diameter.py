@@ -149,7 +149,8 @@ def test_a_close_on_an_answer_loses_no_earlier_request_of_another_association(st
     assert start(DIAMETER_READER % "SOCK_SEQPACKET").await_saying("read") == [diameter(REQUEST, 1).hex()]
 
 
-def test_a_request_that_a_handover_withholds_outlasts_a_shutdown_for_reading(start, peer, port):
+@pytest.mark.parametrize("is_killed", [False, True], ids=["the handover ends", "the program dies first"])
+def test_a_request_that_a_handover_withholds_outlasts_a_shutdown_for_reading(start, peer, port, is_killed):
     text = """
 door = listening()
 ours = door.accept()[0]
@@ -159,9 +160,10 @@ ours.shutdown(socket.SHUT_RD)
 say("shut")
 door.accept()[0].close()
 ours.close()
+while %s: pass
 time.sleep(100)
 """
-    first, association = start(text), peer.connect(port)
+    first, association = start(text % is_killed), peer.connect(port)
     peer.send(association, diameter(REQUEST, 0))
     first.await_saying("read")
     begin_handover(first)
@@ -169,7 +171,7 @@ time.sleep(100)
     first.await_saying("shut")
     send_and_knock(peer, association, port, diameter(ANSWER, 1))
     eventually(lambda: peer.of(hitless.Down, association))
-    first.crash_unless_it_has_left()
+    first.crash() if is_killed else first.wait(TIMEOUT_S)
     assert start(DIAMETER_READER % "SOCK_STREAM").await_saying("read")[0] == diameter(REQUEST, 1).hex()
 
 

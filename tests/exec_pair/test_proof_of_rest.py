@@ -3,9 +3,10 @@
 import time
 
 import pytest
-from lab import BY_REST
+from lab import BY_REST, eventually
 from test_commits import ECHO
 from test_processes import compiled
+from test_shapes import counter
 
 WAITS = """
 store, sink = os.pipe()
@@ -115,3 +116,46 @@ def test_a_child_that_the_library_has_not_seen_keeps_the_program_from_resting(ru
         peer.await_messages(count)
     program.stop()
     assert b"spin" in aside.payloads()
+
+
+FULL_PEER = """
+door = listening(); slow, quick = door.accept()[0], door.accept()[0]
+def is_taken():
+    try: return slow.send(bytes(30_000), socket.MSG_DONTWAIT)
+    except BlockingIOError: return False
+while is_taken() or time.sleep(0.3) or is_taken(): pass
+say("full")
+while True:
+    %s
+    quick.send(quick.recv(100))
+"""
+KEEPING = {
+    "polls for room": "select.select([quick], [slow], [])",
+    "has an epoll for room": "(e := select.epoll()).register(slow, select.EPOLLOUT); e.register(quick, 1); e.poll()",
+    "tries again": "while not select.select([quick], [], [], 0.05)[0]: is_taken()",
+}
+
+
+def answer_beside_a_full_peer(run, new_peer, port, wait, *options):
+    program, slow, quick = run(FULL_PEER % wait, *BY_REST, *options), new_peer(), new_peer()
+    slow.connect(port)
+    association = quick.connect(port)
+    program.await_saying("full")
+    quick.send(association, b"answered")
+    quick.await_messages(1)
+    return program
+
+
+def test_a_peer_without_room_holds_up_no_receipt_if_its_messages_are_dropped(run, new_peer, port, aside, tmp_path):
+    program = answer_beside_a_full_peer(run, new_peer, port, "pass", "--counters", counters := tmp_path / "counters")
+    eventually(lambda: (counter(counters, "messages_read_total"), counter(counters, "reads_open")) == (1, 0))
+    program.crash()
+    assert aside.payloads() == []
+
+
+@pytest.mark.parametrize("wait", KEEPING)
+def test_a_program_that_keeps_messages_for_a_peer_without_room_does_not_rest(run, new_peer, port, aside, wait):
+    program = answer_beside_a_full_peer(run, new_peer, port, KEEPING[wait])
+    time.sleep(1.5)  # for a rest that must not come
+    program.crash()
+    assert aside.payloads() == [b"answered"]

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import hitless
 import pytest
-from lab import BY_ECHO, MODES, TIMEOUT_S, Program, eventually
+from lab import BY_ECHO, MODES, TIMEOUT_S, NotStaged, Program, eventually
 
 ASP_UP, ASP_UP_ACK = bytes([1, 0, 3, 1, 0, 0, 0, 8]), bytes([1, 0, 3, 4, 0, 0, 0, 8])
 ECHO = """
@@ -484,7 +484,7 @@ while True:
     second.send_signal(signal.SIGSTOP)  # as if the backlog took that long
     time.sleep(2.2)
     if second.said("connected"):
-        pytest.skip("the backlog was through before the pause")
+        raise NotStaged("the backlog was through before the pause")
     second.send_signal(signal.SIGCONT)
     second.await_saying("answered")
     assert "Aborting" not in second.log()

@@ -3,9 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 
 #include "base/codec.h"
+#include "replay/sip.h"
 
 namespace hitless::exec {
 namespace {
@@ -26,39 +26,18 @@ ProfileKey KeyOn(Profile profile, uint64_t link, std::string_view rest) {
   return {profile, bytes.append(rest)};
 }
 
-// The branch of the first value of a Via header, in lower case. It is empty if there is none.
-std::string BranchOfVia(absl::string_view via) {
-  for (const absl::string_view parameter : absl::StrSplit(via.substr(0, via.find(',')), ';')) {
-    const std::pair<absl::string_view, absl::string_view> parts = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
-    if (absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(parts.first), "branch"))
-      return absl::AsciiStrToLower(absl::StripAsciiWhitespace(parts.second));
-  }
-  return {};
-}
-
 // RFC 3261, 8.2.6.2: a response has the Call-ID, the CSeq and the Vias of its request. The forks of a request differ
 // only in the top Via's branch (17.2.3). Only a final response ends the transaction, and an ACK has none (17.1.1.3).
 ProfileKey SipKeyOf(client::Association link, ByteView message, bool is_read) {
-  constexpr absl::string_view kVersion = "SIP/2.0";
-  const absl::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
-  const absl::string_view start = text.substr(0, text.find("\r\n"));
-  const bool is_request = absl::EndsWith(start, kVersion) && !absl::StartsWith(start, "ACK ");
-  const bool is_final = absl::StartsWith(start, "SIP/2.0 ") && !absl::StartsWith(start, "SIP/2.0 1");
+  const SipMessage sip(message);
+  const bool is_request = sip.is_request() && !absl::StartsWith(sip.start_line(), "ACK ");
+  const bool is_final = sip.is_response() && !absl::StartsWith(sip.start_line(), "SIP/2.0 1");
   if (!(is_read ? is_request : is_final)) return {};
-  std::string call, sequence;
-  std::optional<std::string> branch;
-  const std::string unfolded =
-      absl::StrReplaceAll(text.substr(0, text.find("\r\n\r\n")), {{"\r\n ", " "}, {"\r\n\t", " "}});
-  for (const absl::string_view line : absl::StrSplit(unfolded, "\r\n")) {
-    const std::pair<absl::string_view, absl::string_view> field = absl::StrSplit(line, absl::MaxSplits(':', 1));
-    const std::string name = absl::AsciiStrToLower(absl::StripTrailingAsciiWhitespace(field.first));
-    if (name == "call-id" || name == "i") call = std::string(absl::StripAsciiWhitespace(field.second));
-    if (name == "cseq") sequence = std::string(field.second);
-    if ((name == "via" || name == "v") && !branch) branch = BranchOfVia(field.second);
-  }
+  const std::string call(sip.Field("call-id", "i"));
+  std::string sequence = absl::StrReplaceAll(sip.Field("cseq"), {{"\t", " "}});
   absl::RemoveExtraAsciiWhitespace(&sequence);
   if (call.empty() || sequence.empty()) return {};
-  return KeyOn(Profile::kSip, link, call + '\n' + sequence + '\n' + branch.value_or(""));
+  return KeyOn(Profile::kSip, link, call + '\n' + sequence + '\n' + sip.Branch());
 }
 
 ProfileKey ProfileKeyOf(const Contract& contract, Protocol protocol, client::Association link, ByteView message,

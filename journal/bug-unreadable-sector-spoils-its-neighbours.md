@@ -15,7 +15,7 @@ And readahead fills folios of many blocks, all of which then fail, so the parity
 We looked for the same mistake elsewhere, and found two.
 
 - The search for a spool's next frame skipped a whole unaligned window that touched a bad block. A bad sector in a stripe's parity could so hide the first frame of the next stripe.
-- A file of retained reads had no parity, and one unreadable sector hid all of it. It now ends with the parity of a spool's stripe. That lies behind the size in its name, so 3.0.0 reads the file as before.
+- A file of retained reads had no parity, and one unreadable sector hid all of it. It now ends with the parity of a spool's stripe. That lies behind the size in its name, so 3.0.0 reads the file as before. We first overlooked damage to the parity itself, which an existing test caught. Such a file is fetched again too.
 
 | option | why not |
 | --- | --- |

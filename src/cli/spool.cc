@@ -110,13 +110,6 @@ absl::StatusOr<bool> ExportFromGateway(const host::Config& config, const spool::
   return !index.shows_loss();
 }
 
-// Less for the spool whose messages come first. A copy that lacks the oldest messages follows one that has them.
-auto SeniorityOf(const spool::Index& index) {
-  const spool::Head head = index.head.value_or(spool::Head());
-  return std::tuple(spool::RankOf(index.label.lineage), head.is_salvaged || head.is_partial, index.label.epoch,
-                    head.index, head.summary.last, index.label.id);
-}
-
 // What goes into `mailbox import` in this order is fed back in the order of its streams.
 absl::StatusOr<std::vector<spool::Index>> OldestFirst(const host::Config& config, spool::Folder& folder,
                                                       const std::vector<std::string>& wanted,
@@ -130,7 +123,7 @@ absl::StatusOr<std::vector<spool::Index>> OldestFirst(const host::Config& config
     if (!index.ok()) return index.status();
     spools.push_back(*std::move(index));
   }
-  std::ranges::sort(spools, {}, SeniorityOf);
+  std::ranges::sort(spools, ComesBefore);
   return spools;
 }
 

@@ -31,17 +31,6 @@ bool AddGatewaysReleases(const host::Config& config, mailbox::Releases& releases
   }
 }
 
-// None, if it does not answer.
-std::vector<mailbox::Seal> GatewaysSeals(const host::Config& config) {
-  if (config.away) return {};
-  const absl::StatusOr<std::string> reply = host::AdminClient::Local(config).Command("/spool/seals", "{}");
-  if (!reply.ok()) return {};
-  std::vector<mailbox::Seal> seals;
-  Decoder decoder(AsBytes(*reply));
-  decoder(seals);
-  return decoder.ok() ? seals : std::vector<mailbox::Seal>();
-}
-
 // No application reads the spools of set-aside messages and of retained reads.
 bool IsForOperator(const spool::Index& index) {
   return mailbox::AsideQueue::IsMailboxOfOne(index.label.application) ||
@@ -69,6 +58,24 @@ bool Supersedes(const spool::Index& later, const spool::Index& older) {
 
 }  // namespace
 
+std::optional<std::vector<mailbox::Seal>> AskForSeals(const host::AdminClient& gateway) {
+  const absl::StatusOr<std::string> reply = gateway.Command("/spool/seals", "{}");
+  if (!reply.ok()) return std::nullopt;
+  std::vector<mailbox::Seal> seals;
+  Decoder decoder(AsBytes(*reply));
+  decoder(seals);
+  return decoder.ok() ? std::optional(std::move(seals)) : std::nullopt;
+}
+
+bool ComesBefore(const spool::Index& one, const spool::Index& other) {
+  const auto seniority = [](const spool::Index& index) {
+    const bool lacks_oldest = index.head && (index.head->is_salvaged || index.head->is_partial);
+    return std::tuple(spool::RankOf(index.label.lineage), lacks_oldest, index.stamp(),
+                      index.head ? index.head->summary.last : mailbox::DeliveryNumber{}, index.label.id);
+  };
+  return seniority(one) < seniority(other);
+}
+
 bool SpoolFilter::LeavesOut(const mailbox::SpoolBlock& block, size_t item) const {
   if (item < block.messages.size() &&
       consumed_by_id_.HasMessage(block.association.id.value, block.messages[item].tsns.first)) {
@@ -82,7 +89,8 @@ bool SpoolFilter::LeavesOutFragments(const mailbox::SpoolBlock& block) const {
 }
 
 SpoolFilters::SpoolFilters(const host::Config& config, spool::Folder& folder, std::vector<spool::Index> spools)
-    : folder_(folder), seals_(GatewaysSeals(config)), has_gateway_answered_(AddGatewaysReleases(config, releases_)) {
+    : folder_(folder), has_gateway_answered_(AddGatewaysReleases(config, releases_)) {
+  if (!config.away) seals_ = AskForSeals(host::AdminClient::Local(config)).value_or(seals_);
   for (spool::Index& each : spools) {
     const spool::Index& index = spools_.emplace_back(spool::Spool{.index = std::move(each)}).index;
     if (!index.head) continue;
@@ -117,7 +125,7 @@ bool SpoolFilters::MayBeStale(const spool::Index& index) const {
   const auto is_here = [&](spool::SpoolId id) {
     return id == index.label.id || std::ranges::count(spools_, id, &spool::Spool::id) > 0;
   };
-  return !std::ranges::all_of(std::span(share->spools).first(share->read), is_here);
+  return !std::ranges::all_of(share->to_be_read(), is_here);
 }
 
 spool::Selection SpoolFilters::SelectAmongCopiesOf(const spool::Index& index) const {

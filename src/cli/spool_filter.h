@@ -1,11 +1,16 @@
 #pragma once
 
+#include "host/admin/client.h"
 #include "host/config/config.h"
 #include "spool/release_filter.h"
 #include "spool/selection.h"
 
 // An export leaves out of a spool what the application would not get from it either.
 namespace hitless::cli {
+
+std::optional<std::vector<mailbox::Seal>> AskForSeals(const host::AdminClient& gateway);
+// Whether its messages do. A copy that lacks the oldest messages follows one that has them.
+bool ComesBefore(const spool::Index& one, const spool::Index& other);
 
 // Tells which items of one spool have been dealt with.
 class SpoolFilter {

@@ -6,8 +6,10 @@
 #include <thread>
 
 #include "cli/pair.h"
-#include "host/spool/spool_json.h"
+#include "cli/spool_filter.h"
+#include "host/spool/disk_folder.h"
 #include "host/system/clock.h"
+#include "host/system/durable_file.h"
 #include "spool/shelf.h"
 
 namespace hitless::cli {
@@ -16,6 +18,7 @@ namespace {
 // A gateway looks at its folder once a second, and a standby then has to tell the primary.
 constexpr Duration kRemovalTimeout = 15s;
 constexpr Duration kRemovalPoll = 50ms;
+constexpr Duration kSealTimeout = 5s;
 
 // Another machine keeps a copy that is less damaged. A single gateway has none to wait for.
 std::string MarkerOf(const spool::Index& removed, bool is_single) {
@@ -50,29 +53,100 @@ absl::Status AwaitRemovals(Pair& pair, spool::Folder& folder, std::span<const sp
       "machine's copy. Look at `hitless spool list` there.");
 }
 
-// Each machine spools its own copy of a lineage, under an id of its own.
-std::set<std::string> OthersOfItsLineage(const Pair& pair, const spool::Index& removed) {
-  const Json gone = host::SpoolToJson(spool::StatusOf(removed, spool::State::kOnDisk));
+using Seals = std::vector<mailbox::Seal>;
+
+const mailbox::Seal::Share* ShareOf(const Seals& seals, const spool::Label& label) {
+  const auto seal = std::ranges::find(seals, label.lineage, &mailbox::Seal::lineage);
+  return seal == seals.end() ? nullptr : seal->Find(label.application);
+}
+
+bool IsSealed(const Seals& seals, const spool::Index& index) {
+  return spool::IsOfNoLineage(index.label.lineage) ||
+         std::ranges::count(seals, index.label.lineage, &mailbox::Seal::lineage) > 0;
+}
+
+// Until its lineage is sealed, another copy would take the place of a spool that goes. Nothing, without a primary.
+absl::StatusOr<std::optional<Seals>> AwaitSeals(Pair& pair, std::span<const spool::Index> spools) {
+  for (const Instant give_up = host::Now() + kSealTimeout;; pair.Refresh()) {
+    const absl::StatusOr<const Node*> primary = pair.Primary();
+    if (!primary.ok()) return std::nullopt;
+    const std::optional<Seals> seals = AskForSeals((*primary)->client);
+    if (!seals) return absl::UnavailableError("Nothing is removed, since the primary does not say what it has sealed.");
+    const auto awaited = (*primary)->status->value("spools_wait_for", std::vector<std::string>());
+    const auto unsealed = std::ranges::find_if(spools, [&](const spool::Index& each) {
+      return !IsSealed(*seals, each) && !(each.label.provisional && awaited.empty());
+    });
+    if (unsealed == spools.end()) return seals;
+    const std::string id = spool::ToString(unsealed->label.id);
+    if (!awaited.empty()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "Nothing is removed. Spool {0} waits for machine {1}, whose copy would take its place. Start that "
+          "machine, or if it is lost, run `hitless spool give-up {1}`.",
+          id, awaited.front()));
+    }
+    if (host::Now() > give_up) {
+      return absl::FailedPreconditionError(
+          fmt::format("Nothing is removed. The pair is still gathering the copies of spool {}; try again.", id));
+    }
+    std::this_thread::sleep_for(kRemovalPoll);
+  }
+}
+
+// A partial copy says which of an earlier one's messages were committed, so it must outlast that.
+absl::Status CheckOrder(spool::Folder& folder, const Seals& seals, std::span<const spool::Index> spools) {
+  for (const spool::Index& each : spools) {
+    const mailbox::Seal::Share* const share = ShareOf(seals, each.label);
+    if (share == nullptr || !each.head || !each.head->is_partial) continue;
+    if (std::ranges::count(share->to_be_read(), each.label.id) == 0) continue;
+    for (const spool::SpoolId id : share->to_be_read()) {
+      if (std::ranges::any_of(spools, [&](const spool::Index& named) { return named.label.id == id; })) continue;
+      const spool::Index other = spool::ReadHead(folder, id);
+      if (!other.head || other.label.blocks == 0 || !ComesBefore(other, each)) continue;
+      return absl::FailedPreconditionError(
+          fmt::format("Nothing is removed. Spool {} continues spool {}, so export and remove that one first.",
+                      spool::ToString(each.label.id), spool::ToString(id)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// What replaces the file comes first, so that no gateway takes it for lost. But the disk may be full until it has gone.
+absl::Status Replace(spool::Folder& folder, spool::SpoolId id, const std::function<absl::Status()>& write) {
+  const absl::Status written = write();
+  const Permit permit = *PermitRemoval(proof::OwnersWord{.is_given = true});  // by this very command
+  if (const spool::Folder::Error error = spool::RemoveFiles(folder, id, permit)) return absl::UnavailableError(*error);
+  return written.ok() ? written : write();
+}
+
+absl::Status WriteEmptyCopy(const host::Config& config, const spool::Index& removed) {
+  if (removed.shows_loss() || removed.is_leftover()) return absl::OkStatus();
+  const auto [id, file] = spool::EmptyCopyOf(removed);
+  return host::ReplaceFile(host::SpoolPath(config.state_dir) / spool::FileName(id),
+                           std::string(file.begin(), file.end()));
+}
+
+// The spools that the seal still offers, as far as a node has them.
+std::set<std::string> OthersOnOffer(const Pair& pair, const mailbox::Seal::Share& share) {
   std::set<std::string> others;
   for (const Node& node : pair.nodes) {
     for (const Json& each : SpoolsOf(node)) {
-      if (each.at("lineage") == gone.at("lineage") && each.at("application") == gone.at("application"))
+      if (std::ranges::count(share.to_be_read(), Text(each.at("id")), spool::ToString) > 0)
         others.insert(Text(each.at("id")));
     }
   }
   return others;
 }
 
-std::string WhatIsLeft(const Pair& pair, const spool::Index& removed) {
+std::string WhatIsLeft(const Pair& pair, const Seals& seals, const spool::Index& removed) {
   if (pair.nodes.size() > 1 && removed.is_damaged())
     return "It was damaged. Another machine's copy that has more of it stays, and goes to the application.";
-  if (const std::set<std::string> others = OthersOfItsLineage(pair, removed); !others.empty())
+  if (!IsSealed(seals, removed)) return "Its associations live on, and so do their messages.";
+  const mailbox::Seal::Share* const share = ShareOf(seals, removed.label);
+  if (const auto others = share != nullptr ? OthersOnOffer(pair, *share) : std::set<std::string>(); !others.empty())
     return fmt::format("These may have the same messages, and go to the application: {}.", fmt::join(others, ", "));
-  for (const Node& node : pair.nodes) {
-    if (pair.nodes.size() == 1 || node.Is("primary") || node.Is("standby")) continue;
-    return fmt::format("Node {} is away. Any spool of its own may have the same messages, and goes to the application.",
-                       node.name);
-  }
+  const absl::StatusOr<const Node*> primary = pair.Primary();
+  if (!primary.ok() || !(*primary)->status->value("spools_wait_for", Json::array()).empty())
+    return "A machine that is away may have another copy, which then goes to the application.";
   return "No application will get what it held.";
 }
 
@@ -80,24 +154,30 @@ std::string WhatIsLeft(const Pair& pair, const spool::Index& removed) {
 
 absl::StatusOr<std::vector<std::string>> RemoveSpools(const host::Config& config, spool::Folder& folder,
                                                       std::span<const spool::Index> spools) {
+  Pair pair = Pair::Around(config);
+  const absl::StatusOr<std::optional<Seals>> seals = AwaitSeals(pair, spools);
+  if (!seals.ok()) return seals.status();
+  if (absl::Status order = CheckOrder(folder, seals->value_or(Seals()), spools); !order.ok()) return order;
   // A spare's spool is removed alone: the pair may have yet to read its own copy.
-  Pair pair = config.away ? Pair{} : Pair::Around(config);
-  const bool is_running = !config.away && pair.nodes.front().status.ok();
+  const bool is_for_pair = !config.away && pair.nodes.front().status.ok() && seals->has_value();
   const bool is_single = config.node.pair.single;
-  const Permit permit = *PermitRemoval(proof::OwnersWord{.is_given = true});  // by this very command
   for (const spool::Index& each : spools) {
-    spool::Folder::Error error =
-        spool::RemoveFiles(folder, each.label.id, permit);  // first, because the disk may be full
-    if (!error && (is_running || is_single)) error = folder.Append(MarkerOf(each, is_single), 0, {});
-    if (error) return absl::UnavailableError(*error);
+    const absl::Status removed = Replace(folder, each.label.id, [&] {
+      absl::Status status = seals->has_value() ? absl::OkStatus() : WriteEmptyCopy(config, each);
+      const auto error = is_for_pair || is_single ? folder.Append(MarkerOf(each, is_single), 0, {}) : std::nullopt;
+      if (error) status.Update(absl::UnavailableError(*error));
+      return status;
+    });
+    if (!removed.ok()) return removed;
   }
-  if (absl::Status settled = is_running ? AwaitRemovals(pair, folder, spools) : absl::OkStatus(); !settled.ok())
+  if (absl::Status settled = is_for_pair ? AwaitRemovals(pair, folder, spools) : absl::OkStatus(); !settled.ok())
     return settled;
   std::vector<std::string> outcomes;
   for (const spool::Index& each : spools) {
-    outcomes.push_back(fmt::format(
-        "Removed spool {}. {}", spool::ToString(each.label.id),
-        is_running || is_single ? WhatIsLeft(pair, each) : "Any copy that another machine has of it stays."));
+    const std::string left = is_for_pair ? WhatIsLeft(pair, **seals, each)
+                             : is_single ? "Any other spool of its lineage stays."
+                                         : "Any copy that another machine has of it stays.";
+    outcomes.push_back(fmt::format("Removed spool {}. {}", spool::ToString(each.label.id), left));
   }
   return outcomes;
 }

@@ -21,10 +21,14 @@ struct Seal {
     Owners owners;                // likewise; only the latest seals keep them
     bool is_empty = false;        // They have nothing to give.
 
+    std::span<const SpoolId> to_be_read() const { return std::span(spools).first(read); }
     static void Fields(auto& self, auto&& visit) {
       visit(self.application, self.spools, self.read, self.reach, self.offered, self.owners, self.is_empty);
     }
   };
+
+  // A seal's stored form has no room for another field, so an empty share of this name says was_alone().
+  static constexpr std::string_view kAlone = "(alone)";
 
   Lineage lineage;
   std::vector<Share> shares;
@@ -38,6 +42,9 @@ struct Seal {
     const auto found = std::ranges::find(shares, application, &Share::application);
     return found == shares.end() ? nullptr : &*found;
   }
+  // The primary's disk alone counted, so nothing was revealed on account of a mate's copy that has got further.
+  bool was_alone() const { return Find(kAlone) != nullptr; }
+  void NoteAlone() { shares.push_back({.application = std::string(kAlone), .is_empty = true}); }
   // No copy that turns up later can have anything to tell.
   bool is_conclusive() const { return is_released && covers != LogStamp{} && !has_given_up; }
 

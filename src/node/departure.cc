@@ -17,8 +17,10 @@ Departure::Step Departure::Next(const Belongings& belongings) {
     since_ = progress_at_ = served_at_ = awake;
     ready_at_ = kNever;
     saves_through_.reset();
+    last_input_.reset();
   }
   const Step step = primary_ ? AsPrimary(belongings) : AsFollower(belongings);
+  if (step != Step::kWriteWal) last_input_.reset();
   const bool awaits_disk = step == Step::kWriteWal || (step == Step::kLeave && belongings.spool);
   if (std::exchange(saved_, belongings.saved) != saved_ || !(awaits_disk || belongings.spool)) progress_at_ = awake;
   if (!awaits_disk) return step;
@@ -41,7 +43,23 @@ Departure::Step Departure::AsPrimary(const Belongings& belongings) {
   const bool patient = context_.watch.AwakeSince(since_) < pair::kSwitchoverTimeout;
   if ((hands_over || MayYetHandOver()) && patient) return Step::kWait;
   if (belongings.copy) return Step::kWriteWal;
-  return swapping && patient ? Step::kWait : Step::kLeave;
+  return swapping && patient ? Step::kWait : SaveInput(belongings);
+}
+
+// The WAL has all that this node has revealed. But a successor may have acknowledged the repeats of what it has only
+// taken in, so it must save that too, or learn that it has no successor.
+Departure::Step Departure::SaveInput(const Belongings& belongings) {
+  const bool may_be_deposed = membership_.primary()->gating_mate() || context_.arbiter.record()->standby;
+  if (!may_be_deposed || belongings.whole_on_disk >= belongings.latest) return Step::kLeave;
+  if (!last_input_) {
+    last_input_ = {belongings.latest, context_.watch.now()};
+    context_.arbiter.ReadSoon();
+  }
+  const auto [index, at] = *last_input_;
+  const bool is_followed =
+      context_.mate.HasAnsweredSince(at) && context_.mate.node_status().role == pair::Role::kStandby;
+  const bool is_safe = belongings.whole_on_disk >= index || is_followed || context_.arbiter.HasConfirmedSince(at);
+  return is_safe ? Step::kLeave : Step::kWriteWal;
 }
 
 Departure::Step Departure::AsFollower(const Belongings& belongings) {

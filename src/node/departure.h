@@ -24,6 +24,7 @@ class Departure {
     uint64_t saved = 0;  // grows whenever the disk gets further with either
     replication::LogIndex latest;
     std::optional<replication::LogIndex> in_wal;  // if that is whole, and keeps up
+    replication::LogIndex whole_on_disk;          // even if the WAL has failed since
   };
   enum class Step {
     kWait,
@@ -42,6 +43,7 @@ class Departure {
   // Each returns kLeave if the copy is no reason to stay.
   Step AsPrimary(const Belongings& belongings);
   Step AsFollower(const Belongings& belongings);
+  Step SaveInput(const Belongings& belongings);
   Step SaveCopy(const Belongings& belongings);
   bool MateServesOurState() const;
   bool MateMayNotKeepIt() const;
@@ -56,6 +58,7 @@ class Departure {
   Instant ready_at_ = kNever;                 // Since then, only the mate's answer is missing.
   AwakeTime served_at_ = since_;              // the last time that the mate was seen to serve our state
   std::optional<replication::LogIndex> saves_through_;
+  std::optional<std::pair<replication::LogIndex, Instant>> last_input_;  // of a primary that takes no more
   uint64_t saved_ = 0;
   AwakeTime progress_at_ = since_;
 };

@@ -41,7 +41,8 @@ Departure::Belongings Node::GatherBelongings() const {
           .spool = spooler_.has_only_copy(),
           .saved = spooler_.bytes_written() + (wal() ? wal()->longest_segment() : 0),
           .latest = local_->log().latest(),
-          .in_wal = writes_it ? std::optional(wal()->Holds()) : std::nullopt};
+          .in_wal = writes_it ? std::optional(wal()->Holds()) : std::nullopt,
+          .whole_on_disk = wal() ? wal()->whole_through() : replication::LogIndex{}};
 }
 
 }  // namespace hitless::node

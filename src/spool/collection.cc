@@ -107,23 +107,33 @@ void Collection::Inspect() {
   const std::optional<std::vector<std::string>> names = folder_.List();
   if (!names)
     return log_.Write(Severity::kAlarm, "spool_damaged", "The folder of the spools cannot be read. Check the disk.");
-  if (!loaded_) loaded_ = Load(*names);
+  const auto is_gone = [&](const auto& entry) {
+    return !entry.second.draft && std::ranges::count(*names, FileName(entry.first)) == 0;
+  };
+  if (!loaded_) RemovePartialFiles(*names);
+  // An operator who removes a spool may leave an empty one in its place.
+  if (!loaded_ || std::ranges::any_of(spools_, is_gone)) loaded_ = Load(*names) || loaded_;
   for (const std::string& name : *names) {
     if (const std::optional<SpoolDigest> edition = EditionOfRemoval(name)) removals_.insert(*edition);
   }
   losses_ += std::erase_if(spools_, [&](const auto& entry) {
-    if (entry.second.draft || std::ranges::count(*names, FileName(entry.first)) > 0) return false;
+    if (!is_gone(entry)) return false;
     if (!entry.second.index.is_empty())
       log_.Write(Severity::kWarning, "spool_removed", Describe(entry.second.index) + " was removed unread.");
     return true;
   });
 }
 
+void Collection::RemovePartialFiles(const std::vector<std::string>& names) {
+  if (std::ranges::any_of(spools_, [](const auto& entry) { return entry.second.draft.has_value(); })) return;
+  for (const std::string& name : names) {
+    if (IsPartial(name)) folder_.Remove(name);
+  }
+}
+
 bool Collection::Load(const std::vector<std::string>& names) {
   bool complete = true;
-  const bool writing = std::ranges::any_of(spools_, [](const auto& entry) { return entry.second.draft.has_value(); });
   for (const std::string& name : names) {
-    if (IsPartial(name) && !writing) folder_.Remove(name);
     const std::optional<SpoolId> id = IdOfFile(name);
     if (!id || spools_.contains(*id) || unremoved_.contains(*id)) continue;
     WatchedFolder folder(folder_);

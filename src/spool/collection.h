@@ -94,6 +94,7 @@ class Collection {
   std::vector<SafeConsignment> TakeSafe() { return std::exchange(safe_, {}); }
 
  private:
+  void RemovePartialFiles(const std::vector<std::string>& names);
   bool Load(const std::vector<std::string>& names);  // false if it must be tried again
   bool MayPass(SpoolId id);
   Folder::Error WriteSome(Spool& spool, uint64_t wal_room);

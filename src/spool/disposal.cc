@@ -11,12 +11,12 @@ constexpr size_t kMostFinishedRemembered = 4096;
 
 // What a WAL had behind a flaw may go on beyond its stamp, if its machine was one that the seal should have waited for.
 bool IsCovered(const Index& index, const mailbox::Seal& seal) {
-  // A mate that was not awaited may have got ahead of the primary's disk, but nothing was revealed on its account.
+  // A mate may have got ahead of the primary's disk. What its copy says was revealed lags behind by a batch.
   const LogStamp revealed = index.head ? index.head->revealed() : LogStamp{};
   const bool has_nothing_revealed =
       revealed != LogStamp{} ? revealed <= seal.covers
                              : index.head && index.head->is_partial && index.label.epoch == seal.covers.epoch;
-  const bool is_only_ahead = has_nothing_revealed && !index.head->is_salvaged && !seal.has_given_up;
+  const bool is_only_ahead = has_nothing_revealed && !index.head->is_salvaged && seal.was_alone();
   if (seal.covers == LogStamp{} || (index.stamp() > seal.covers && !is_only_ahead)) return false;
   const bool has_known_end = index.head && !index.head->is_salvaged;
   return (!index.head || index.head->branch == seal.branch) && (has_known_end || !seal.has_given_up);
@@ -60,9 +60,22 @@ bool Disposal::WasRemoved(SpoolDigest edition) const {
   return collection_.removals().contains(edition) || HasMark(*releases_, {}, edition);
 }
 
+bool Disposal::WasRead(const std::string& application, const Lineage& lineage, SpoolId id) const {
+  return IsFinished({.id = id, .application = application, .lineage = lineage}, DigestOf(Mark::kRead, id));
+}
+
+// Another application's spool, or one that only an operator can read, may wait for long.
+bool Disposal::WasReadWhole(const std::string& application, const mailbox::Seal& seal) const {
+  const mailbox::Seal::Share* const share = seal.Find(application);
+  if (seal.is_released || share == nullptr || share->is_empty) return true;
+  const auto was_read = std::bind_front(&Disposal::WasRead, this, application, seal.lineage);
+  return std::ranges::all_of(share->to_be_read(), was_read) && !was_read(IdOfNotice(application, seal.lineage));
+}
+
 bool Disposal::IsSpent(const Index& index) const {
   const mailbox::Seal* const seal = releases_->seals().Find(index.label.lineage);
-  return IsFinished(index.label, index.Edition()) || (seal != nullptr && seal->is_released && IsCovered(index, *seal));
+  return IsFinished(index.label, index.Edition()) ||
+         (seal != nullptr && IsCovered(index, *seal) && WasReadWhole(index.label.application, *seal));
 }
 
 bool Disposal::IsLate(const Index& index) const {

@@ -21,6 +21,7 @@ class Disposal {
   // Another machine has learnt so from the log, or from its operator.
   void OnFinished(SpoolDigest edition);
   bool IsFinished(const Label& label, SpoolDigest edition) const;
+  bool WasRead(const std::string& application, const Lineage& lineage, SpoolId id) const;  // or removed
   bool IsSure(SpoolDigest edition) const;      // of one that is finished: no failure can undo that
   bool WasRemoved(SpoolDigest edition) const;  // by an operator
   // After any of those, and after any change to the collection.
@@ -30,6 +31,7 @@ class Disposal {
   bool IsLate(const Index& index) const;
 
  private:
+  bool WasReadWhole(const std::string& application, const mailbox::Seal& seal) const;
   bool IsSpent(const Index& index) const;
   void AdvanceCursor(Spool& spool);
 

@@ -53,6 +53,7 @@ Extract::Extract(Copy copy, const std::string& application)
                        position.checkpoint},
            .branch = copy_.branch()};
   for (const auto& names : releases.Of(application)) head_.releases.push_back(*names);
+  for (const auto& names : releases.Of(kOperator)) head_.releases.push_back(*names);
   head_.is_partial = copy_.is_partial;
   head_.is_salvaged = copy_.is_salvaged;
   head_.index = copy_.index();

@@ -185,6 +185,17 @@ void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& bloc
   AppendChecked(out, label.id, label, Kind::kBlock, block, label.wal_synced, label.lineage.id);
 }
 
+std::pair<SpoolId, Bytes> EmptyCopyOf(Index index) {
+  index.label.id = {DigestOf(Mark::kEmptied, index.label.id).value};
+  index.label.blocks = 0;
+  Head& head = index.head.value();
+  head.summary.checkpoint.clear();
+  Bytes file;
+  for (const Bytes& frame : FramesOf(index.label, head)) Append(file, frame);
+  EndStripe(file, 0, index.label.id.value);
+  return {index.label.id, std::move(file)};
+}
+
 Index ReadIndex(Folder& folder, SpoolId id) {
   Index index{.label = {.id = id}};
   uint32_t release_pieces = 0;

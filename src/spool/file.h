@@ -45,6 +45,9 @@ struct Label {
 // Of the spool that carries the origin of a copy without mailboxes. Nobody reads it.
 constexpr std::string_view kNoApplication = "(none)";
 
+// Under this name, and no lineage, the log has the spools that were removed and the machines that were given up.
+constexpr std::string_view kOperator;
+
 // What a spool says of the copy that it was made from.
 struct Origin {
   std::vector<std::string> applications;  // that have a spool of that copy, so that a missing one shows
@@ -70,7 +73,7 @@ struct Head {
   // Differs between two copies of a lineage if a WAL was resumed in between. That WAL may have been an old one, so the
   // later copy need not account for the earlier one's commits.
   uint64_t branch = 0;
-  // What the application had released, in that lineage, of earlier lineages' spools.
+  // What the application had released, in that lineage, of earlier lineages' spools, and then the operator's marks.
   std::vector<mailbox::ReleasedNames> releases;
   bool is_partial = false;   // The copy's snapshot had not ended, so its table may lack what an earlier copy's has.
   bool is_salvaged = false;  // It stems from a WAL that has lost something.
@@ -162,6 +165,8 @@ enum class Mark : uint8_t {
   kPassedOn,    // The log has taken over the releases in its head.
   kNotice = 4,  // No mark: the id of a notice, see notices.h.
   kGivenUp,     // Of a lineage and a machine, and not of a spool: nothing waits for that machine's copy.
+  kTrace,       // No mark: the id of a trace, see traces.h.
+  kEmptied,     // No mark: the id of what EmptyCopyOf leaves.
 };
 SpoolDigest DigestOf(Mark mark, SpoolId id);
 
@@ -178,6 +183,10 @@ std::optional<SpoolDigest> EditionOfRemoval(std::string_view name);
 
 std::vector<Bytes> FramesOf(const Label& label, const Head& head);
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block);
+
+// The id and the file of a spool that has that one's head, and nothing to give. In its place, it still shows older
+// copies to be out of date, and passes the releases on.
+std::pair<SpoolId, Bytes> EmptyCopyOf(Index index);
 
 // Reads and checks the whole file.
 Index ReadIndex(Folder& folder, SpoolId id);

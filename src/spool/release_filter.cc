@@ -7,7 +7,7 @@ bool HasMark(const mailbox::Releases& releases, const Label& label, SpoolDigest 
     return std::ranges::count(names->spools, mark) > 0;
   };
   return std::ranges::any_of(releases.Of(label.application, label.lineage), has_it) ||
-         std::ranges::any_of(releases.Of(""), has_it);
+         std::ranges::any_of(releases.Of(kOperator), has_it);
 }
 
 void ReleaseFilter::Set::Add(const mailbox::ReleasedNames& names) {

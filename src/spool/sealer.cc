@@ -1,6 +1,7 @@
 #include "spool/sealer.h"
 
 #include "spool/notices.h"
+#include "spool/traces.h"
 
 namespace hitless::spool {
 namespace {
@@ -39,21 +40,35 @@ LogStamp ReachOwedTo(const std::string& application, const Copies& copies, LogSt
   return std::max(owed, position);
 }
 
-// Whom the latest whole copy, and any part of a later one, names. Nobody if that is not known.
-std::set<MachineId> KeepersOf(const Copies& copies) {
+// Whom the latest whole copy, and any part or trace of a later one, names.
+struct Keepers {
+  std::set<MachineId> named;
+  bool are_all = false;  // A whole copy is among those that name them.
+};
+
+Keepers KeepersOf(const Copies& copies) {
   LogStamp latest;
   for (const Spool* spool : copies) {
     if (spool->index.is_whole()) latest = std::max(latest, spool->index.stamp());
   }
-  std::set<MachineId> keepers;
-  bool is_known = false;
+  Keepers keepers;
   for (const Spool* spool : copies) {
     const std::optional<Origin>& origin = HeadOf(*spool).origin;
     if (!origin || origin->keepers.empty() || spool->index.stamp() < latest) continue;
-    keepers.insert(origin->keepers.begin(), origin->keepers.end());
-    is_known = is_known || spool->index.is_whole();
+    keepers.named.insert(origin->keepers.begin(), origin->keepers.end());
+    keepers.are_all = keepers.are_all || spool->index.is_whole();
   }
-  return is_known ? keepers : std::set<MachineId>();
+  return keepers;
+}
+
+// The lineage is known to have got so far.
+LogStamp PositionOf(const Lineage& lineage, const Copies& copies, const Custody& custody) {
+  const Roll::Entry* const entry = custody.roll.Find(lineage);
+  LogStamp position = entry != nullptr ? entry->reached : LogStamp{};
+  for (const Spool* spool : copies) {
+    if (IsTrace(spool->index)) position = std::max(position, HeadOf(*spool).revealed());
+  }
+  return position;
 }
 
 // Every machine that may have any copy of that lineage, or have fetched one in a later lineage.
@@ -73,8 +88,8 @@ std::set<MachineId> AnyHolderOf(const Lineage& lineage, const Custody& custody, 
 
 std::set<MachineId> WhoMayBeLater(const Lineage& lineage, const Copies& copies, const Custody& custody, bool is_whole) {
   if (!custody.mate) return {};
-  std::set<MachineId> machines = KeepersOf(copies);
-  if (machines.empty() || !is_whole) machines.merge(AnyHolderOf(lineage, custody, /*is_sealed=*/false));
+  auto [machines, are_all] = KeepersOf(copies);
+  if (!are_all || !is_whole) machines.merge(AnyHolderOf(lineage, custody, /*is_sealed=*/false));
   if (const Roll::Entry* const entry = custody.roll.Find(lineage)) {
     machines.insert(entry->last.begin(), entry->last.end());
   } else {
@@ -156,7 +171,7 @@ std::vector<SpoolDigest> Sealer::MarksToGiveUp(const View& view, const MachineId
 
 std::vector<SpoolId> Sealer::MissingOf(const Seal::Share& share) const {
   std::vector<SpoolId> missing;
-  std::ranges::copy_if(std::span(share.spools).first(share.read), std::back_inserter(missing),
+  std::ranges::copy_if(share.to_be_read(), std::back_inserter(missing),
                        [&](SpoolId id) { return collection_.Find(id) == nullptr; });
   return missing;
 }
@@ -173,18 +188,37 @@ std::vector<const Spool*> Sealer::SpoolsOf(const std::string& application, const
   Copies spools;
   for (const auto& [id, spool] : collection_.spools()) {
     const Label& label = spool.index.label;
-    if (!spool.is_finished && label.application == application && label.lineage == lineage && counts(spool.index))
+    if (!spool.is_finished && label.application == application && label.lineage == lineage && counts(spool.index) &&
+        !IsTrace(spool.index))
       spools.push_back(&spool);
   }
   return spools;
 }
 
+// An operator has dealt with what the others held. So that is not missing, and no older copy may stand in for it.
+std::optional<Selection> Sealer::SelectAfterRemoval(const Seal::Share& share, const Lineage& lineage) const {
+  const auto was_read = std::bind_front(&Disposal::WasRead, &disposal_, share.application, lineage);
+  const SpoolId notice = IdOfNotice(share.application, lineage);
+  if (std::ranges::none_of(share.to_be_read(), [&](SpoolId id) { return id != notice && was_read(id); }))
+    return std::nullopt;
+  std::vector<SpoolId> missing = MissingOf(share);
+  std::erase_if(missing, was_read);
+  Copies left = SpoolsOf(share.application, lineage);
+  std::erase_if(left, [&](const Spool* spool) {
+    return std::ranges::count(share.to_be_read(), spool->id()) == 0 && (spool->id() != notice || missing.empty());
+  });
+  Selection rest(std::move(left));
+  rest.is_damaged = !missing.empty() || std::ranges::any_of(rest.given, &Index::shows_loss, &Spool::index);
+  return rest;
+}
+
 // What was missing after the seal may have turned up since its notice was given.
 Selection Sealer::Select(const std::string& application, const Lineage& lineage) const {
-  Copies spools = SpoolsOf(application, lineage);
-  Selection all(spools);
   const Seal* const seal = disposal_.releases().seals().Find(lineage);
   const Seal::Share* const share = seal != nullptr ? seal->Find(application) : nullptr;
+  if (auto rest = share != nullptr ? SelectAfterRemoval(*share, lineage) : std::nullopt) return *std::move(rest);
+  Copies spools = SpoolsOf(application, lineage);
+  Selection all(spools);
   if (share == nullptr || std::ranges::count(share->spools, IdOfNotice(application, lineage)) > 0) return all;
   std::erase_if(spools, [](const Spool* spool) { return IsNotice(spool->index.label); });
   Selection without_notice(spools);
@@ -231,11 +265,13 @@ bool Sealer::Await(const std::set<MachineId>& machines, const Lineage& lineage, 
 
 void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
   const Custody& custody = round.view.custody;
-  Copies copies;
+  Copies with_traces;
   for (const auto& [id, spool] : collection_.spools()) {
-    if (spool.IsDue(round.view.living) && spool.index.label.lineage == lineage) copies.push_back(&spool);
+    if (spool.IsDue(round.view.living) && spool.index.label.lineage == lineage) with_traces.push_back(&spool);
   }
-  const Roll::Entry* const entry = custody.roll.Find(lineage);
+  Copies copies;
+  std::ranges::remove_copy_if(with_traces, std::back_inserter(copies), IsTrace, &Spool::index);
+  const LogStamp reached = PositionOf(lineage, with_traces, custody);
   std::set<std::string> applications = ApplicationsOf(copies);
   applications.insert(custody.applications.begin(), custody.applications.end());
   std::set<std::string> lacking;
@@ -245,13 +281,13 @@ void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
     const bool has_reader = custody.applications.contains(application) || !selection.IsEmpty();
     // A primary of version 2.0.1 has it read without a seal.
     const bool was_read = selection.given.empty() && !disposal_.releases().Of(application, lineage).empty();
-    const LogStamp position = entry != nullptr && has_reader && !was_read ? entry->reached : LogStamp{};
+    const LogStamp position = has_reader && !was_read ? reached : LogStamp{};
     if (selection.is_damaged || !selection.Reaches(ReachOwedTo(application, copies, position)))
       lacking.insert(application);
   }
   if (lacking.erase(std::string(kNoApplication)) > 0 && std::ranges::none_of(copies, IsWhole))
     lacking.insert(custody.applications.begin(), custody.applications.end());
-  const std::set<MachineId> machines = WhoMayBeLater(lineage, copies, custody, lacking.empty());
+  const std::set<MachineId> machines = WhoMayBeLater(lineage, with_traces, custody, lacking.empty());
   if (Await(machines, lineage, round)) return;
 
   Seal seal{.lineage = lineage, .has_given_up = !std::ranges::includes(round.handed_in, machines)};
@@ -261,11 +297,8 @@ void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
     const Selection selection(SpoolsOf(application, lineage));
     if (!selection.given.empty()) seal.shares.push_back(ShareOf(application, selection));
   }
+  if (machines.size() == 1 && !seal.has_given_up) seal.NoteAlone();
   round.decisions.seals.push_back(std::move(seal));
-}
-
-bool Sealer::WasRead(const std::string& application, const Lineage& lineage, SpoolId id) const {
-  return disposal_.IsFinished({.id = id, .application = application, .lineage = lineage}, DigestOf(Mark::kRead, id));
 }
 
 // A share ends when all that it had to give has been read, or removed by the operator.
@@ -273,13 +306,14 @@ void Sealer::Tend(const Seal& seal, Round& round) {
   bool is_released = true;
   bool is_whole = true;
   for (const Seal::Share& share : seal.shares) {
-    const auto was_read = std::bind_front(&Sealer::WasRead, this, share.application, seal.lineage);
+    const auto was_read = std::bind_front(&Disposal::WasRead, &disposal_, share.application, seal.lineage);
     const SpoolId notice = IdOfNotice(share.application, seal.lineage);
     const bool is_only_notice_removed =
         disposal_.WasRemoved(DigestOf(Mark::kRead, notice)) && !SpoolsOf(share.application, seal.lineage).empty();
+    const std::optional<Selection> rest = SelectAfterRemoval(share, seal.lineage);
     if (was_read(notice) && !is_only_notice_removed) {
       is_whole = false;
-    } else if (share.is_empty || std::ranges::all_of(std::span(share.spools).first(share.read), was_read)) {
+    } else if (share.is_empty || std::ranges::all_of(share.to_be_read(), was_read) || (rest && rest->IsEmpty())) {
       Dismiss(share, seal.lineage, round);
     } else {
       is_released = false;
@@ -295,8 +329,10 @@ void Sealer::Tend(const Seal& seal, Round& round) {
 // A file may have been lost or damaged since the seal, or be on a machine that has failed since.
 void Sealer::Tend(const Seal::Share& share, const Lineage& lineage, Round& round) {
   const SpoolId notice = IdOfNotice(share.application, lineage);
-  const bool lacks = std::ranges::count(share.spools, notice) > 0 || Lacks(Select(share.application, lineage), share);
-  if (lacks && collection_.Find(notice) == nullptr && !WasRead(share.application, lineage, notice)) {
+  const std::optional<Selection> rest = SelectAfterRemoval(share, lineage);
+  const bool lacks = std::ranges::count(share.spools, notice) > 0 ||
+                     (rest ? rest->is_damaged : Lacks(Select(share.application, lineage), share));
+  if (lacks && collection_.Find(notice) == nullptr && !disposal_.WasRead(share.application, lineage, notice)) {
     if (Await(AnyHolderOf(lineage, round.view.custody, /*is_sealed=*/true), lineage, round)) {
       round.held_up.insert(share.application);
     } else {
@@ -310,7 +346,7 @@ void Sealer::Tend(const Seal::Share& share, const Lineage& lineage, Round& round
 void Sealer::Dismiss(const Seal::Share& share, const Lineage& lineage, Round& round) const {
   mailbox::ReleasedNames names{.lineage = lineage};
   for (const SpoolId id : share.spools) {
-    if (!WasRead(share.application, lineage, id)) names.spools.push_back(DigestOf(Mark::kRead, id));
+    if (!disposal_.WasRead(share.application, lineage, id)) names.spools.push_back(DigestOf(Mark::kRead, id));
   }
   if (const Spool* const notice = collection_.Find(IdOfNotice(share.application, lineage)))
     names.spools.push_back(notice->index.Edition());

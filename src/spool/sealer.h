@@ -10,9 +10,9 @@ namespace hitless::spool {
 //   ended --> every machine that could have a later copy has handed it in, or is given up --> sealed --> released
 //
 // A machine that has handed in its copy has left the lineage for good, so nothing of a sealed lineage is served
-// anywhere. Two sources say which machines count: the record's roll, and the keepers that the latest copy names, which
-// hold even if the arbiter was put back. If the copies are damaged or fall short of the roll's position, every machine
-// on the roll counts, and the application is told of what is still missing then. No timer ends a wait.
+// anywhere. Two sources say which machines count: the record's roll, and the keepers that the latest copy or trace
+// names, which hold even if the arbiter was put back. If the copies are damaged or fall short of the roll's position,
+// every machine on the roll counts, and the application is told of what is still missing then. No timer ends a wait.
 //
 // A lineage's log has the seals and releases of earlier ones. So the latest is sealed first, and nothing is offered
 // while any is unsealed. tests/model/sealed.pml has these rules.
@@ -41,6 +41,8 @@ class Sealer {
 
   // Those that its seal names, if it has one. If one of those is missing, also the copies that can make up for it.
   std::vector<const Spool*> SpoolsOf(const std::string& application, const Lineage& lineage) const;
+  // Nothing, unless one of the share's spools has gone on its owner's word.
+  std::optional<Selection> SelectAfterRemoval(const mailbox::Seal::Share& share, const Lineage& lineage) const;
   std::vector<SpoolId> MissingOf(const mailbox::Seal::Share& share) const;
   std::vector<Lineage> Unreleased(const View& view) const;
   void TryToSeal(const Lineage& lineage, Round& round);
@@ -48,7 +50,6 @@ class Sealer {
   void Tend(const mailbox::Seal::Share& share, const Lineage& lineage, Round& round);
   bool Await(const std::set<MachineId>& machines, const Lineage& lineage, Round& round) const;
   void Dismiss(const mailbox::Seal::Share& share, const Lineage& lineage, Round& round) const;
-  bool WasRead(const std::string& application, const Lineage& lineage, SpoolId id) const;
 
   Collection& collection_;
   const Disposal& disposal_;

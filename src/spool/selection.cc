@@ -47,8 +47,9 @@ bool HasGap(std::span<const Spool* const> latest_first) {
     const Head& head = HeadOf(*latest_first[next]);
     if (head.has_lost_some()) return false;
     if (revealed == LogStamp{} && !head.is_partial && head.summary.last >= latest.lacks_through) return false;
-    if (revealed != LogStamp{} && !head.is_salvaged && latest_first[next]->index.stamp() >= revealed)
-      return HasGap(latest_first.subspan(next));
+    if (revealed != LogStamp{} && !head.is_salvaged && latest_first[next]->index.stamp() >= revealed &&
+        !HasGap(latest_first.subspan(next)))
+      return false;
   }
   return true;
 }

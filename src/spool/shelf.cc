@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "spool/traces.h"
+
 namespace hitless::spool {
 namespace {
 
@@ -69,6 +71,12 @@ void Shelf::On(const View& view) {
 void Shelf::On(Released& released) {
   releases_are_of_ = released.living;
   disposal_.OnReleases(std::move(released.releases));
+  std::vector<SpoolId> traces;
+  for (const auto& [id, spool] : collection_.spools()) {
+    if (IsTrace(spool.index) && spool.index.label.lineage == released.living) traces.push_back(id);
+  }
+  const Permit permit = *PermitRemoval(proof::LaterCopy{true, true});  // Only a whole copy has the releases.
+  for (const SpoolId id : traces) collection_.Remove(id, permit, /*may_have_unread=*/false);
 }
 
 void Shelf::On(const Inspect&) {
@@ -178,11 +186,11 @@ void Shelf::PassOn(Spool& spool, SpoolDigest mark) {
   const Label& label = spool.index.label;
   const std::vector<mailbox::ReleasedNames>& pieces = spool.index.head->releases;
   for (size_t& next = spool.pieces_passed_on; next < pieces.size(); ++next) {
-    const ReleaseFilter& known =
-        disposal_.FilterOf({.application = label.application, .lineage = pieces[next].lineage});
+    const std::string owner(pieces[next].lineage == Lineage{} ? kOperator : label.application);
+    const ReleaseFilter& known = disposal_.FilterOf({.application = owner, .lineage = pieces[next].lineage});
     mailbox::ReleasedNames news = known.NewAmong(pieces[next]);
     if (news.empty()) continue;
-    report_.decisions.releases.push_back({label.application, std::move(news)});
+    report_.decisions.releases.push_back({owner, std::move(news)});
     if (next + 1 < pieces.size()) return;
     break;
   }
@@ -215,7 +223,8 @@ bool Shelf::ProposeWhatTheLogLacks() {
   }
   operators_marks_.insert(collection_.removals().begin(), collection_.removals().end());
   std::erase_if(operators_marks_, [&](SpoolDigest mark) { return HasMark(releases, {}, mark); });
-  for (const SpoolDigest mark : operators_marks_) decisions.releases.push_back({"", {.spools = {mark}}});
+  for (const SpoolDigest mark : operators_marks_)
+    decisions.releases.push_back({std::string(kOperator), {.spools = {mark}}});
   return lacks_some;
 }
 
@@ -252,9 +261,25 @@ exchange::Message Shelf::Introduce() const {
   return message;
 }
 
+// Of a spool whose lineage lives on elsewhere. Returns whether that may go now, which a failing disk does not hold up.
+bool Shelf::LeaveTrace(SpoolDigest edition, const std::optional<Lineage>& living) {
+  const auto is_replaced = [&](const auto& entry) {
+    return entry.second.index.label.lineage == living && entry.second.index.Edition() == edition;
+  };
+  const auto replaced = std::ranges::find_if(collection_.spools(), is_replaced);
+  if (replaced == collection_.spools().end() || IsTrace(replaced->second.index)) return true;
+  std::optional<Index> trace = TraceOf(replaced->second.index);
+  if (!trace) return true;
+  const SpoolId id = trace->label.id;
+  if (collection_.Find(id) == nullptr) collection_.Add(*std::move(trace), {});
+  return collection_.Find(id)->state() != State::kWriting;
+}
+
 exchange::Message Shelf::Answer(exchange::Message heard) {
   if (heard.piece) fetcher_.OnPiece(*std::move(heard.piece), view_.wal_room);
-  for (const SpoolDigest edition : heard.finished) disposal_.OnFinished(edition);
+  for (const SpoolDigest edition : heard.finished) {
+    if (LeaveTrace(edition, heard.living)) disposal_.OnFinished(edition);
+  }
   for (const SpoolDigest edition : heard.removed) {
     disposal_.OnFinished(edition);
     if (view_.standing == Standing::kPrimary) operators_marks_.insert(edition);

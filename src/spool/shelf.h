@@ -55,6 +55,7 @@ class Shelf {
   Sealer::HandedIn WhoHasHandedIn();
 
   exchange::Message Introduce() const;
+  bool LeaveTrace(SpoolDigest edition, const std::optional<Lineage>& living);
   exchange::Message Answer(exchange::Message heard);
   void NoteCaller(const exchange::Message& heard, bool has_more);
   uint64_t Digest() const;

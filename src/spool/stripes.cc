@@ -63,6 +63,8 @@ void EndStripe(Bytes& frames, uint64_t offset, uint64_t secret) {
   EncodeAt(&frames[padded], trailer);
 }
 
+size_t SizeOfStripe(size_t size_of_frames) { return ToWholeBlocks(size_of_frames) + kTrailerSize; }
+
 std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret) {
   const std::optional<Trailer> trailer = FindTrailer(folder, name, offset, secret);
   if (!trailer || offset < trailer->begin || offset >= trailer->begin + trailer->parity.size()) return std::nullopt;

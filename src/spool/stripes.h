@@ -18,6 +18,8 @@ Legible ReadLegible(Folder& folder, const std::string& name, uint64_t offset, si
 // Completes the stripe of `frames`, which begins at that offset of the file. No peer may know the `secret`.
 void EndStripe(Bytes& frames, uint64_t offset, uint64_t secret);
 
+size_t SizeOfStripe(size_t size_of_frames);
+
 // The frames from `offset` to the end of their stripe, if a block of that is bad and its parity restores it.
 std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret);
 

@@ -146,7 +146,7 @@ TEST_F(Archiving, OneBadSectorAnywhereCostsNoRead) {
     folder.unreadable_byte.reset();
     stored[offset] ^= 1;
     EXPECT_TRUE(archive.Read(file) == large) << offset;
-    EXPECT_EQ(archive.HasDamaged(file), offset < large.size());
+    EXPECT_TRUE(archive.HasDamaged(file));
     stored[offset] ^= 1;
   }
 }

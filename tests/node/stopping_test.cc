@@ -306,6 +306,38 @@ TEST_F(Stopping, WalThatFailedAfterItWasWholeHasAllThatWasRevealed) {
   ExpectToResume(Side::kA);
 }
 
+// Its successor may have acknowledged the repeats of what it has taken in.
+class StoppingWithUnsavedInput : public ::testing::Test {
+ protected:
+  StoppingWithUnsavedInput() {
+    pair.wal_always = true;
+    pair.Form();
+    const uint32_t tag = pair.Open(Side::kA).value();
+    pair.RunFor(1s);
+    pair.arbiter_away = pair.disk_full = true;
+    pair.paused = Side::kB;
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
+    pair.Stop(Side::kA);
+    pair.RunFor(pair::kSwitchoverTimeout + 200ms);
+  }
+
+  fuzz::SmallPair pair;
+};
+
+TEST_F(StoppingWithUnsavedInput, PrimaryStaysUntilItsDiskHasThat) {
+  EXPECT_FALSE(pair.node(Side::kA).may_exit());
+  pair.disk_full = false;
+  pair.RunFor(10s);
+  EXPECT_TRUE(pair.node(Side::kA).may_exit());
+}
+
+TEST_F(StoppingWithUnsavedInput, PrimaryStaysUntilItLearnsThatItHasNoSuccessor) {
+  EXPECT_FALSE(pair.node(Side::kA).may_exit());
+  pair.paused.reset();
+  pair.RunFor(10s);
+  EXPECT_TRUE(pair.node(Side::kA).may_exit());
+}
+
 TEST_F(Stopping, NodeThatHasOnlyReadItsWalLeavesThatAsItIs) {
   pair.Kill(Side::kB);
   pair.RunFor(2s);

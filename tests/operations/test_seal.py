@@ -87,6 +87,16 @@ def test_an_export_says_that_it_may_not_be_the_latest(make_site: Callable[..., S
     ]
 
 
+def test_it_cannot_be_removed_while_it_waits(make_site: Callable[..., Site]) -> None:
+    operator = _leave_the_latest_copy_on_a(make_site(settings=SOON))
+    [waiting] = eventually(
+        lambda: [each["id"] for each in operator.site.b.ask("spool list") if each["state"] == "on-disk"]
+    )
+    assert "give-up a" in operator.run("spool", "remove", "--id", waiting, node="b", expect=1)
+    operator.run("spool", "give-up", "a", node="b")
+    assert "Removed spool" in operator.run("spool", "remove", "--id", waiting, node="b")
+
+
 def test_a_marked_message_is_flagged_when_it_is_fed_back(make_site: Callable[..., Site]) -> None:
     site = make_site()
     operator = Operator(site)

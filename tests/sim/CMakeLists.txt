@@ -109,8 +109,7 @@ add_test(NAME sim.serves_a_new_peer_that_a_busy_primary_misses COMMAND hitless-s
 add_test(NAME sim.serves_a_returning_peer_that_a_busy_primary_misses COMMAND hitless-sim --class churn --shards --seed 3400001783)
 add_test(NAME sim.known_bug_floating_address_on_a_bad_port COMMAND hitless-sim --floating --class ports --seed 6800018 --seeds 7
          --known-bug "promise 3: ")
-add_test(NAME sim.known_bug_stop_frees_the_only_copy COMMAND hitless-sim --class stops --seed 5300028761 --seeds 1
-         --known-bug "a node stops with the only copy")
+add_test(NAME sim.stops_a_deposed_primary_without_a_loss COMMAND hitless-sim --class stops --seed 5300028761 --seeds 1)
 add_test(NAME sim.known_bug_blame_outlasts_the_repair COMMAND hitless-sim --class verdicts --seed 5300007343 --seeds 1
          --known-bug "5 s after the pair was mended")
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --settings varied --seed 2208 --seeds 40

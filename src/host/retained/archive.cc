@@ -33,6 +33,12 @@ std::optional<Archive::File> ArchiveFileNamed(const std::string& name) {
   return is_one ? std::optional(file) : std::nullopt;
 }
 
+Bytes WithParity(const Archive::File& file, ByteView contents) {
+  Bytes stripe(contents.begin(), contents.end());
+  if (!file.is_first()) spool::EndStripe(stripe, 0, file.serial);
+  return stripe;
+}
+
 }  // namespace
 
 Bytes Archive::Pack(std::span<const Bytes> blocks) {
@@ -102,9 +108,7 @@ bool Archive::IsFilling() {
 
 absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
   const std::string draft = fmt::format("{}{}", kArchiveDraft, RandomNumber());
-  Bytes stripe(contents.begin(), contents.end());
-  if (!file.is_first()) spool::EndStripe(stripe, 0, file.serial);
-  spool::Folder::Error error = folder_.Append(draft, 0, stripe);
+  spool::Folder::Error error = folder_.Append(draft, 0, WithParity(file, contents));
   if (!error) error = folder_.Rename(draft, ArchiveNameOf(file));
   if (error) {
     folder_.Remove(draft);
@@ -121,16 +125,19 @@ absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
   return absl::OkStatus();
 }
 
-// A file that needs its parity counts as damaged, so that the mate's copy replaces it.
+// Damage counts even if the parity mends it, or is all that it has touched, so that the mate's copy replaces the file.
 std::optional<Bytes> Archive::Read(const File& file) {
   if (!Has(file)) {
     const std::lock_guard lock(mutex_);
     NoteChecked(file, /*is_damaged=*/false);
     return std::nullopt;
   }
-  auto [contents, unread_blocks] = spool::ReadLegible(folder_, ArchiveNameOf(file), 0, file.size);
-  const bool is_sound = Unpack(file, contents).is_whole;
-  const bool is_whole = is_sound || spool::MendOnlyStripe(folder_, ArchiveNameOf(file), file.serial, contents);
+  const auto [stored, unread_blocks] =
+      spool::ReadLegible(folder_, ArchiveNameOf(file), 0, spool::SizeOfStripe(file.size));
+  Bytes contents(stored.data(), stored.data() + std::min<size_t>(stored.size(), file.size));
+  const bool needs_no_parity = Unpack(file, contents).is_whole;
+  const bool is_sound = needs_no_parity && (stored == contents || stored == WithParity(file, contents));  // or of 3.0.0
+  const bool is_whole = needs_no_parity || spool::MendOnlyStripe(folder_, ArchiveNameOf(file), file.serial, contents);
   NoteRing(file, Unpack(file, contents));
   const std::lock_guard lock(mutex_);
   NoteChecked(file, /*is_damaged=*/!is_sound && files_.contains(file) && !IsReleased(file));

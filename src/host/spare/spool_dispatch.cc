@@ -2,16 +2,20 @@
 
 #include "host/spool/disk_folder.h"
 #include "host/wal/wal_folder.h"
+#include "spool/traces.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr Duration kBetweenLooks = 1s;
 
+// A trace may stay for as long as its lineage lives, and matters only once this machine is waited for.
 bool HasSpools(const std::filesystem::path& path) {
   DiskFolder folder(path);
-  return std::ranges::any_of(folder.List().value_or(std::vector<std::string>()),
-                             [](const std::string& name) { return spool::IdOfFile(name).has_value(); });
+  return std::ranges::any_of(folder.List().value_or(std::vector<std::string>()), [&](const std::string& name) {
+    const std::optional<spool::SpoolId> id = spool::IdOfFile(name);
+    return id && !spool::IsTrace(spool::ReadHead(folder, *id));
+  });
 }
 
 // Only a gateway can spool it. One that cannot be surveyed may be anything.

@@ -1,0 +1,188 @@
+// What the seal goes by once copies have been dropped, removed or released.
+#include "seal_fixture.h"
+#include "spool/traces.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+struct Unheard : EventLog {
+  void Write(Severity, std::string_view, std::string_view) override {}
+};
+
+class SealsEvidence : public Sealing {
+ protected:
+  // What is left on an idle machine once the pair has told it to drop its copy.
+  static sim::SpoolFolder AfterDropping(const Bytes& log, uint64_t index) {
+    const auto replica = std::make_shared<Replica>();
+    replica->Replay(log);
+    replica->mailboxes.StampCommits(index);
+    spool::Copy copy{replica, &replica->mailboxes, &replica->associations, kFirst, {1}};
+    copy.provisional = true;
+    copy.revealed = {{1}, index};
+    Unheard unheard;
+    std::array<sim::SpoolFolder, 2> folders;
+    spool::Shelf idle(folders[0], unheard), primary(folders[1], unheard);
+    primary.Execute(spool::View{spool::Standing::kPrimary, kFirst, {{.epoch = {3}}}});
+    primary.Execute(spool::Inspect{});
+    idle.Execute(spool::View{.calls = true});
+    idle.Execute(spool::Keep{{1}, {1}, {copy}});
+    for (int second = 0; second < 3; ++second) {
+      idle.Execute(spool::Inspect{});
+      idle.Step();
+      primary.Execute(spool::Call{{}, idle.TakeReport().call.value()});
+      idle.Execute(spool::Reply{primary.TakeReport().replies.at(0).bytes});
+    }
+    return folders[0];
+  }
+  // As `hitless spool remove` does.
+  void Remove(SpoolId spool) {
+    b().folder.files[spool::RemovalName(spool::ReadIndex(b().folder, spool).Edition())];
+    b().folder.files.erase(spool::FileName(spool));
+    Run(3s);
+  }
+  SpoolId SpoolOf(const std::string& name) {
+    const std::vector<spool::Status> spools = b().spools();
+    return std::ranges::find(spools, name, &spool::Status::application)->id;
+  }
+  // A second application, which never reads its spool.
+  Bytes WithOther(Bytes log) {
+    AppendRecord(log, PositionRestated{"other", a().replica->mailboxes.PositionOf("app")});
+    return log;
+  }
+  Bytes Partial() {
+    Bytes log;
+    AppendRecord(log, PositionRestated{"app", latest_position});
+    return Named(log, {kA, kB});
+  }
+
+  const Position latest_position = a().replica->mailboxes.PositionOf("app");
+};
+
+TEST_F(SealsEvidence, MachineThatHasDroppedItsCopyStillLeadsToThoseThatWentOn) {
+  const sim::SpoolFolder idle = AfterDropping(Named(latest, {kA, kSpare}), 20);
+  ASSERT_THAT(idle.files, SizeIs(1));
+  const Bytes& file = idle.files.begin()->second;
+  EXPECT_EQ(std::string(file.begin(), file.end()).find("two"), std::string::npos);
+  b().roll = Roll();
+  SpoolHere(stale, 10);
+  RestartWith(idle);
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(b().awaited(), ElementsAre(kSpare));
+
+  GiveUp(kSpare);
+  EXPECT_THAT(application->Receive(), ElementsAre(::testing::EndsWith("damaged"))) << "the lineage had got further";
+  Read();
+  Release();
+  Run(2s);
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+TEST_F(SealsEvidence, TraceOfAnOlderCopyChangesNothing) {
+  const sim::SpoolFolder idle = AfterDropping(Named(stale, {kA, kSpare}), 10);
+  b().roll = Roll();
+  SpoolHere(Named(latest, {kB}), 20);
+  RestartWith(idle);
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+}
+
+// The standby's disk had the last batch alone, and was not mounted when its machine handed in.
+TEST_F(SealsEvidence, LaterCopyOfAMachineWhoseDiskCountedIsKept) {
+  SetRoll({.lineage = kFirst, .last = {kA, kB}});
+  SpoolHere(stale, 10);
+  Reboot(0);
+  Run(2s);
+  application->Receive();
+  Read();
+  Release();
+  Run(2s);
+  Reboot(0);
+  a().spooled_revealed = {{1}, 10};
+  a().spooled_index = 11;
+  a().Spool(now, kFirst, {1}, Named(latest, {kA, kB}), /*exact=*/false);
+  Run(3s);
+  ASSERT_THAT(b().spools(), SizeIs(1));
+  EXPECT_TRUE(b().spools().front().is_late);
+}
+
+TEST_F(SealsEvidence, StaleCopyGoesOnceItsApplicationHasReadTheLatestWhateverOthersDo) {
+  SetRoll({.lineage = kFirst, .reached = {{1}, 15}, .last = {kB}, .earlier = {kA}});
+  const Bytes with_other = WithOther(Named(latest, {kB}));
+  SpoolHere(with_other, 20);
+  application->Receive();
+  Read();
+  Release();
+  ReturnWith(stale, 10);
+  for (Gateway* const gateway : {&a(), &b()}) {
+    ASSERT_THAT(gateway->spools(), SizeIs(1));
+    EXPECT_EQ(gateway->spools().front().application, "other");
+  }
+}
+
+TEST_F(SealsEvidence, RemovalOutlastsItsLineage) {
+  constexpr Lineage kLast{.cluster_id = 1, .first_epoch = {9}};
+  SetRoll({.lineage = kFirst, .last = {kB}});
+  SpoolHere(WithOther(Named(latest, {kB})), 20);
+  Remove(SpoolOf("app"));
+
+  const Bytes second = Named(b().replica->log, {kB});
+  sim::SpoolFolder folder = b().folder;
+  Reboot(1);
+  b().folder = std::move(folder);
+  b().roll = Roll({{.lineage = kFirst, .last = {kB}}, {.lineage = kSecond, .last = {kB}}});
+  b().Serve(now, kLast, kLast.first_epoch);
+  b().spooled_index = 5;
+  b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
+  Succeed();
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+}
+
+TEST_F(SealsEvidence, PartialCopyIsNotDamagedByTheRemovalOfTheWholeOne) {
+  SetRoll({.lineage = kFirst, .last = {kA, kB}});
+  SpoolHere(stale, 10);
+  SpoolHere(Named(latest, {kA, kB}), 20);
+  const SpoolId whole = std::ranges::max(b().spools(), {}, [&](const spool::Status& each) {
+                          return spool::ReadIndex(b().folder, each.id).stamp();
+                        }).id;
+  b().spooled_revealed = {{1}, 20};
+  SpoolHere(Partial(), 30, /*is_partial=*/true);
+  Reboot(0);
+  Run(2s);
+  Remove(whole);
+  Succeed();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), IsEmpty()) << "the stale copy does not step in";
+  Release();
+  Run(2s);
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+// Both WALs were filling. The first partial copy does not reach back to the whole one, and the second does.
+TEST_F(SealsEvidence, GapThatAnyCopyClosesIsNoDamage) {
+  SetRoll({.lineage = kFirst, .last = {kA, kB}});
+  SpoolHere(Named(latest, {kA, kB}), 20);
+  for (const auto& [revealed, index] : {std::pair<uint64_t, uint64_t>{25, 30}, {20, 40}}) {
+    b().spooled_revealed = {{1}, revealed};
+    SpoolHere(Partial(), index, /*is_partial=*/true);
+  }
+  Reboot(0);
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+}
+
+// As `hitless spool remove` leaves it where no primary answers.
+TEST_F(SealsEvidence, EmptyCopyOfARemovedSpoolStillSupersedesTheOlderOnes) {
+  b().roll = Roll();
+  SpoolHere(Named(latest, {kB}), 20);
+  auto [id, file] = spool::EmptyCopyOf(spool::ReadIndex(b().folder, SpoolOf("app")));
+  b().folder.files = {{spool::FileName(id), std::move(file)}};
+  Run(2s);
+  ReturnWith(stale, 10);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_EQ(CountFiles(), 0U);
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

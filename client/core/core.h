@@ -7,6 +7,7 @@
 #include "core/aside_requests.h"
 #include "core/last_copies.h"
 #include "core/outage.h"
+#include "core/parked_copies.h"
 #include "core/restoration.h"
 #include "core/spool_reader.h"
 
@@ -89,6 +90,7 @@ class Core {
   void Keep(const frame::LineageVoucher& voucher);
   void MoveOn(Instant now, const Lineage& lineage);
   void StepDown(Instant now);
+  void OnLostReceived(LostOwnership& loss);
   frame::Occupation occupation() const;
   void CheckInvariants() const;
   void Bid(Lineage lineage, bool incumbent);
@@ -123,6 +125,7 @@ class Core {
   LastCopies last_copies_{inbox_, silences_, losses_};
   SpoolReader spools_{inbox_, losses_, last_copies_};
   AsideRequests aside_;
+  ParkedCopies parked_{last_copies_, aside_};
   Restoration restoration_;
   mailbox::InstanceId last_owner_;  // this library's, in the present lineage
   Leaving leaving_ = Leaving::kNo;  // since its last event or request

@@ -24,11 +24,6 @@ void EarlierSends::OnDeposed() {
   relayed_.OnDeposed();
 }
 
-void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
-  if (std::exchange(wal_resumption_, number) == number || vouched_for) return;
-  for (Inbox::Entry& notice : TakeAll()) inbox_.PushOwn({std::move(notice.event.what), /*maybe_seen=*/true});
-}
-
 void EarlierSends::Ask(Instant now, Link& primary, absl::FunctionRef<std::vector<AssociationId>()> own_queues) {
   const std::pair<const Link*, uint64_t> asked(&primary, primary.generation());
   if (awaited_ == asked || now < asked_at_ + kInquiryInterval) return;
@@ -48,12 +43,9 @@ void EarlierSends::Ask(Instant now, Link& primary, absl::FunctionRef<std::vector
   asked_at_ = now;
 }
 
-// An owner learns of a resumption by its Attached, which also tells whether anything was forgotten.
-bool EarlierSends::OnSettled(Instant now, const Link& link, const frame::Settled& settled, bool is_owner) {
+bool EarlierSends::OnSettled(Instant now, const Link& link, const frame::Settled& settled) {
   if (settled.term != link.role().term || awaited_ != std::pair(&link, link.generation())) return false;
   awaited_ = {};
-  if (!is_owner) OnWalResumption(settled.wal_resumption, /*vouched_for=*/false);
-  if (settled.wal_resumption != wal_resumption_) return false;
   relayed_.OnAnswer(now, settled.relayed);
   for (const auto& [id, through] : settled.sends) {
     sends_.erase(sends_.lower_bound({id, RequestNumber{}}), sends_.upper_bound({id, through}));
@@ -64,11 +56,9 @@ bool EarlierSends::OnSettled(Instant now, const Link& link, const frame::Settled
   return true;
 }
 
-std::vector<Inbox::Entry> EarlierSends::TakeAll() {
-  std::vector<Inbox::Entry> all;
-  for (auto& [key, kept] : std::exchange(sends_, {})) {
-    if (!kept.told) all.push_back({.event = {std::move(kept.notice)}, .number = key.second.value});
-  }
+Notices EarlierSends::TakeAll() {
+  Notices all;
+  for (auto& [key, kept] : std::exchange(sends_, {})) all.Add(std::move(kept.notice), key.second, kept.told);
   relayed_.TakeAll(all);
   awaited_ = {};
   return all;

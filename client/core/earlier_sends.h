@@ -28,17 +28,13 @@ class EarlierSends {
   void Add(AssociationId id, RequestNumber number, const Outgoing& send, bool told);
   void OnSendFailed(AssociationId id, RequestNumber number);
   void OnDeposed();
-  // Says which resumption from a WAL the primary stands on. One that has not been `vouched_for` by an owner that lived
-  // through it may have forgotten the sends, and given their numbers to others, so they come back.
-  void OnWalResumption(uint64_t number, bool vouched_for);
 
   // `own_queues` names the present ownership's associations whose queues are to be described too.
   void Ask(Instant now, Link& primary, absl::FunctionRef<std::vector<AssociationId>()> own_queues);
   // Returns whether the answer counts.
-  bool OnSettled(Instant now, const Link& link, const frame::Settled& settled, bool is_owner);
+  bool OnSettled(Instant now, const Link& link, const frame::Settled& settled);
 
-  // Gives each that has had no notice, and forgets them all.
-  std::vector<Inbox::Entry> TakeAll();
+  Notices TakeAll();
   const absl::btree_map<Key, Kept>& sends() const { return sends_; }
   RelayedSends& relayed() { return relayed_; }  // They are asked about, and taken, with these.
 
@@ -46,7 +42,6 @@ class EarlierSends {
   Inbox& inbox_;
   absl::btree_map<Key, Kept> sends_;
   RelayedSends relayed_{inbox_};
-  uint64_t wal_resumption_ = 0;
   AssociationId asked_through_;
   Instant asked_at_ = kLongAgo;
   std::pair<const Link*, uint64_t> awaited_;  // the link and its generation, while an answer is due

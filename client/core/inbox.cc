@@ -92,7 +92,6 @@ void Inbox::PushLost() {
   for (Entry& entry : entries_) entry.own = true;
   PushOwn({Lost{}});
   ++losses_waiting_;
-  wal_resumptions_.emplace_back();
 }
 
 void Inbox::FlagNotices() {
@@ -185,7 +184,6 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
   const auto return_sends = [&] {
     for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
     report_acceptance();
-    if (IsWalResumptionDue() && has_room()) events.push_back({WalResumed{wal_resumption_told_ = wal_resumption()}});
   };
   return_sends();
   for (size_t bytes = 0; has_entry() && has_room(); return_sends()) {
@@ -262,9 +260,10 @@ void Inbox::NoteTaken(const Entry& entry) {
   } else if (entry.event.As<Lost>()) {
     owner_ = false;
     --losses_waiting_;
-    wal_resumptions_.pop_front();
-    wal_resumption_told_ = 0;
-    if (tally_) lost_checkpoints_ = tally_->LastCheckpoints();
+    if (tally_) at_lost_ = {tally_->LastCheckpoints(), tally_->HeldNotices()};
+    for (const Uncommitted& each : uncommitted_) {
+      if (each.name == MessageName{}) at_lost_.uncommitted_notices.push_back(each.last_tsn);
+    }
     uncommitted_.clear();
   }
 }
@@ -303,7 +302,7 @@ void Inbox::ReturnAfterDeposition(SendFailed send) {
 
 bool Inbox::readable() const {
   return has_entry() || IsReturnDue() || IsDoubtDue() || !writable_.empty() || !refused_.empty() ||
-         !reachability_.empty() || spooled_ || is_spool_wait_due() || IsWalResumptionDue() ||
+         !reachability_.empty() || spooled_ || is_spool_wait_due() ||
          (report_acceptance_ && to_report_ > reported_ && !has_own_waiting());
 }
 

@@ -25,6 +25,11 @@ class Inbox {
     bool own = false;
     bool is_return = false;  // If it is a SendFailed, it needs no commit, and no spool is to give that send again.
   };
+  // How far the application had got when it received a Lost.
+  struct AtLost {
+    Tally::Checkpoints checkpoints;
+    std::vector<uint64_t> uncommitted_notices;  // the names of the SendFailed that it had taken
+  };
   using Condition = absl::FunctionRef<bool(const Entry&)>;
 
   Inbox(bool report_acceptance, bool per_association) : report_acceptance_(report_acceptance) {
@@ -61,7 +66,6 @@ class Inbox {
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
   void NoteReachability(Reachability reachability);
-  void NoteWalResumption(uint64_t number) { wal_resumptions_.back() = number; }  // zero if there has been none
   void SetSpooled(std::optional<Spooled> spooled) { spooled_ = std::move(spooled); }
   void NoteSpoolWaits(const std::string& reason);  // empty if none does
   void NoteAccepted(Ticket ticket);
@@ -96,10 +100,9 @@ class Inbox {
   // Whether some of the library's own notices of that lineage wait, and the sends that the application is done with.
   bool HasOwnWaitingOf(const Lineage& lineage) const;
   std::vector<mailbox::SpoolDigest> SendsReturnedOf(const Lineage& lineage) const;
-  // As they stood when the application received the last Lost. A batch has at most one of those.
-  Tally::Checkpoints TakeLostCheckpoints() { return std::exchange(lost_checkpoints_, {}); }
-  Tally* tally() { return tally_ ? &*tally_ : nullptr; }  // only if each association is committed by itself
-  Status Acceptance(Ticket ticket) const;                 // kTimedOut while it is open
+  AtLost TakeAtLost() { return std::exchange(at_lost_, {}); }  // of the last. A batch has at most one Lost.
+  Tally* tally() { return tally_ ? &*tally_ : nullptr; }       // only if each association is committed by itself
+  Status Acceptance(Ticket ticket) const;                      // kTimedOut while it is open
   Ticket settled() const { return settled_; }
   Place pushed() const { return pushed_; }
   Place taken() const { return taken_; }
@@ -137,10 +140,6 @@ class Inbox {
   bool IsDoubtDue() const { return !in_doubt_.empty() && losses_waiting_ == 0 && !has_deposed_waiting(); }
   Event TakeInDoubt();
   void NoteCommitted(const MessageName& name, uint64_t last_tsn);
-  uint64_t wal_resumption() const { return wal_resumptions_.front(); }  // of the lineage that is being read
-  bool IsWalResumptionDue() const {
-    return owner_ && wal_resumption() != 0 && wal_resumption() != wal_resumption_told_;
-  }
   bool is_spool_wait_due() const { return spool_waits_ != spool_waits_told_; }
   void NoteTaken(const Entry& entry);
 
@@ -151,14 +150,12 @@ class Inbox {
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
   std::deque<Reachability> reachability_;
-  std::deque<uint64_t> wal_resumptions_{0};  // one for each Lost that waits, and one for the present lineage
-  uint64_t wal_resumption_told_ = 0;
   std::optional<Spooled> spooled_;
   std::string spool_waits_;
   std::string spool_waits_told_;
   Fifo<Uncommitted> uncommitted_;  // taken
   std::optional<Tally> tally_;     // in place of those
-  Tally::Checkpoints lost_checkpoints_;
+  AtLost at_lost_;
   NameSet had_;
   std::deque<Returns> returns_{1};  // of the latest lineages
   std::vector<std::vector<uint8_t>> spare_room_;

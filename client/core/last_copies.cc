@@ -12,9 +12,10 @@ bool IsMessage(const Inbox::Entry& entry) { return entry.event.As<Message>() != 
 
 }  // namespace
 
-std::deque<mailbox::SpoolBlock> LastCopies::Batch::Blocks() const {
+std::deque<mailbox::SpoolBlock> LastCopies::BlocksOf(const Spool& spool) const {
+  const Introductions::All& associations = AssociationsOf(spool.lineage);
   std::deque<mailbox::SpoolBlock> blocks;
-  for (const Inbox::Entry& entry : entries) {
+  for (const Inbox::Entry& entry : spool.entries) {
     const Message& message = *entry.event.As<Message>();
     const AssociationId id{message.association};
     if (blocks.empty() || blocks.back().association.id != id) {
@@ -27,6 +28,34 @@ std::deque<mailbox::SpoolBlock> LastCopies::Batch::Blocks() const {
          .message = {Payload(message.payload), message.payload_protocol, message.stream, message.unordered}});
   }
   return blocks;
+}
+
+const Introductions::All& LastCopies::AssociationsOf(const Lineage& lineage) const {
+  static const Introductions::All kNone;
+  const auto loss = std::ranges::find(losses_, lineage, &LostOwnership::lineage);
+  return loss != losses_.end() ? loss->associations : kNone;
+}
+
+void LastCopies::ForEachHeld(Visitor visit) const {
+  const auto visit_all = [&](const Batch& batch) {
+    const Introductions::All& associations = AssociationsOf(batch.lineage);
+    for (const Inbox::Entry& entry : batch.entries) visit(batch.lineage, entry.event, associations);
+  };
+  std::ranges::for_each(batches_, visit_all);
+  std::ranges::for_each(spools_, visit_all);
+  for (const auto& [lineage, notice] : inbox_.in_doubt()) visit(lineage, notice.event, AssociationsOf(lineage));
+}
+
+LastCopies::Edition LastCopies::edition() const {
+  size_t held = inbox_.in_doubt().size();
+  for (const Batch& batch : batches_) held += batch.entries.size();
+  for (const Spool& spool : spools_) held += spool.entries.size();
+  return {batches_added_, held};
+}
+
+void LastCopies::Hold(Batch batch) {
+  batches_.push_back(std::move(batch));
+  ++batches_added_;
 }
 
 // What one answer says of one ownership.
@@ -95,7 +124,7 @@ void LastCopies::OnLoss(bool was_confirmed) {
 
 void LastCopies::AddShared(const Lineage& lineage, mailbox::InstanceId instance, std::vector<Inbox::Entry> notices) {
   question_.reset();  // Its answer would be that of the lineage which has ended.
-  if (!notices.empty()) batches_.push_back({lineage, instance, std::move(notices), /*is_shared=*/true});
+  if (!notices.empty()) Hold({lineage, instance, std::move(notices), /*is_shared=*/true});
 }
 
 void LastCopies::SetApplicationHung(bool has_hung) {
@@ -154,10 +183,7 @@ void LastCopies::Flush(Instant now, Link* primary) {
   ask_at_ = now + kBetweenQuestions;
   if (DoubtsLosses()) patient_until_ = std::min(patient_until_, now + kPatienceForSeal);
   is_patient_ = now < patient_until_ && primary->role().spool_waits.empty();
-  const frame::AskKept question{++questions_, InDoubt()};
-  if (primary->role().revision < frame::AskKept::kRevision)
-    return OnAnswer({.number = question.number, .is_final = true});
-  AppendRecord(primary->output(), question);
+  AppendRecord(primary->output(), frame::AskKept{++questions_, InDoubt()});
 }
 
 void LastCopies::OnAnswer(const frame::Kept& answer) {
@@ -206,8 +232,7 @@ bool LastCopies::DecideInPlace(const LostOwnership& loss, const frame::Kept& ans
   };
   if (!inbox_.HasLost(loss.lineage, must_wait)) return true;
   if (is_patient_) return false;
-  batches_.push_back({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, must_wait),
-                      /*is_shared=*/false, loss.associations});
+  Hold({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, must_wait)});
   return true;
 }
 

@@ -23,12 +23,17 @@ class LastCopies {
     mailbox::InstanceId instance;
     std::vector<Inbox::Entry> entries;
     bool is_shared = false;
-    Introductions::All associations;
     bool was_announced = false;  // of a spool
-
-    std::deque<mailbox::SpoolBlock> Blocks() const;  // of a spool
   };
   using Spool = Batch;  // It has only messages.
+  // It differs whenever ForEachHeld would.
+  struct Edition {
+    uint64_t batches_added = 0;
+    size_t held = 0;
+
+    friend bool operator==(const Edition&, const Edition&) = default;
+  };
+  using Visitor = absl::FunctionRef<void(const Lineage&, const Event&, const Introductions::All&)>;
 
   LastCopies(Inbox& inbox, const Silences& silences, std::deque<LostOwnership>& losses)
       : inbox_(inbox), silences_(silences), losses_(losses) {}
@@ -49,6 +54,10 @@ class LastCopies {
   }
   bool empty() const { return batches_.empty() && spools_.empty(); }  // apart from those in the inbox
   std::deque<Spool>& spools() { return spools_; }
+  // Visits all that has left its place, and that the application has neither taken nor released.
+  void ForEachHeld(Visitor visit) const;
+  Edition edition() const;
+  std::deque<mailbox::SpoolBlock> BlocksOf(const Spool& spool) const;
 
  private:
   struct Question {
@@ -62,6 +71,8 @@ class LastCopies {
 
   bool IsSure(std::optional<uint64_t> since) const { return since && silences_.AreNoneSince(*since); }
   bool DoubtsLosses() const { return (has_hung_ || !IsSure(sure_since_)) && WaitingLosses() != losses_.end(); }
+  const Introductions::All& AssociationsOf(const Lineage& lineage) const;
+  void Hold(Batch batch);
   void Doubt();
   void TakeBackNotices();
   void Filter(const Spool& spool, const frame::Kept& answer);
@@ -86,6 +97,7 @@ class LastCopies {
   Instant patient_until_ = kNever;  // for those that wait in their place
   bool is_patient_ = false;
   std::vector<Batch> batches_;
+  uint64_t batches_added_ = 0;
   std::deque<Spool> spools_;
 };
 

@@ -50,8 +50,7 @@ void Link::ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers)
 }
 
 void Link::Claim(const frame::ClaimSpool& claim) {
-  if (role_.revision >= frame::AskKept::kRevision && has_answered() && std::exchange(claimed_, claim) != claim)
-    AppendRecord(output_, claim);
+  if (has_answered() && std::exchange(claimed_, claim) != claim) AppendRecord(output_, claim);
 }
 
 Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived) {
@@ -73,7 +72,7 @@ Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outl
   const Duration wanted = std::max(role_.ping_interval, is_idle_worker ? frame::kRoleInterval * 3 / 5 : 0s);
   const Duration interval =
       std::clamp(wanted, frame::kPingInterval, std::max<Duration>(frame::kPingInterval, options_.silence_timeout / 4));
-  if (std::exchange(hurries_, false) && role_.serving && role_.revision >= 3) AppendRecord(output_, frame::Hurry{});
+  if (std::exchange(hurries_, false) && role_.serving) AppendRecord(output_, frame::Hurry{});
   // Among requests too, so that the gateway can tell how long those have waited.
   if (announced_ != presence || echoed_ != role_.stamp || now >= pinged_at_ + interval) {
     echoed_ = role_.stamp;

@@ -128,16 +128,15 @@ void RelayedSends::OnAnswer(Instant now, std::span<const frame::RelayedQueue> qu
   }
 }
 
-void RelayedSends::TakeAll(std::vector<Inbox::Entry>& out) {
+void RelayedSends::TakeAll(Notices& out) {
   asked_.insert(asked_.end(), turns_.begin(), turns_.end());
   for (const AssociationId id : std::exchange(asked_, {})) {
     Queue& queue = queues_.at(id);
     Count(queue, 0);
     for (Kept& send : queue.sends) {
-      if (send.told) continue;
       const RequestNumber number = sctp::RelayedNumber(send.seat, send.number);
-      out.push_back({.event = {ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown)},
-                     .number = send.number.value});
+      out.Add(ToSendFailed(std::move(send.message), number, send.context, SendOutcome::kUnknown), send.number,
+              send.told);
     }
   }
   queues_.clear();

@@ -10,6 +10,16 @@
 
 namespace hitless::client {
 
+// The library's own notices for some of its sends, by whether the present ownership has been delivered a gateway's.
+struct Notices {
+  void Add(SendFailed notice, RequestNumber request, bool is_told) {
+    (is_told ? told : untold).push_back({.event = {std::move(notice)}, .number = request.value});
+  }
+
+  std::vector<Inbox::Entry> untold;
+  std::vector<Inbox::Entry> told;
+};
+
 // This instance's sends on other workers' associations, until each is confirmed or its notice is committed. As the
 // ledger does for its own, this gives the back-pressure, and the notices if the gateway loses its state.
 //
@@ -32,8 +42,7 @@ class RelayedSends {
 
   void Ask(std::vector<AssociationId>& ids);  // appends, to a list that is at most a quarter full
   void OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues);
-  // Appends each that has had no notice, and forgets them all.
-  void TakeAll(std::vector<Inbox::Entry>& out);
+  void TakeAll(Notices& out);
 
   Duration StallOf(AssociationId id) const { return queues_.at(id).stall.length(); }  // of one that is full
   bool empty() const { return queues_.empty(); }

@@ -119,7 +119,7 @@ class SpoolReader {
   Status Readiness() const;
   void ReadItem(std::vector<Event>& events);
   bool Introduce(const mailbox::SpoolBlock& block, std::vector<Event>& events);
-  bool IsOwnSend(const sctp::Send& send) const;
+  bool IsSettledOwnSend(const sctp::Send& send, mailbox::SpoolDigest name) const;
   const LostOwnership* FindLoss() const;
   const Lineage& lineage() const { return pass_.unreleased.lineage; }
 

@@ -43,12 +43,14 @@ Entries TableView::TakeLoaded(mailbox::Share share) {
   return Entries(std::move(load_.entries), load_.distinct);
 }
 
+// Pieces take no credit until the last has come, since one commit may be larger than the whole buffer.
 void TableView::OnChangedByOthers(const frame::TableEntries& piece) {
   version_ = piece.through;
-  if (piece.entries.empty()) return;
-  inbox_.Push({TableChanged{Entries(piece.entries)}});
-  waiting_.push_back({piece.last_request, piece.entries.size()});
-  waiting_bytes_ += piece.entries.size();
+  if (!piece.entries.empty()) waiting_.push_back({piece.last_request, piece.entries.size()});
+  Append(incomplete_, piece.entries);
+  if (piece.is_partial || incomplete_.empty()) return;
+  waiting_bytes_ += incomplete_.size();
+  inbox_.Push({TableChanged{Entries(std::exchange(incomplete_, {}))}});
 }
 
 void TableView::OnTaken(std::vector<Event>& events, size_t start, RequestNumber accepted) {
@@ -57,7 +59,9 @@ void TableView::OnTaken(std::vector<Event>& events, size_t start, RequestNumber 
   Bytes changes;
   if (!waiting_.empty()) {
     for (const Event& event : std::span(batch, events.end())) {
-      if (is_change(event)) Append(changes, TakeWaiting(event.As<TableChanged>()->changes.packed()));
+      if (!is_change(event)) continue;
+      for (ByteView rest = event.As<TableChanged>()->changes.packed(); !rest.empty();)
+        Append(changes, TakeWaiting(rest));
     }
     events.erase(std::remove_if(batch, events.end(), is_change), events.end());
   }
@@ -65,11 +69,12 @@ void TableView::OnTaken(std::vector<Event>& events, size_t start, RequestNumber 
   ForgetOwnThrough(waiting_.empty() ? accepted : waiting_.front().follows);
 }
 
-Bytes TableView::TakeWaiting(ByteView changes) {
+Bytes TableView::TakeWaiting(ByteView& changes) {
   const Waiting taken = waiting_.front();
   waiting_.pop_front();
   waiting_bytes_ -= taken.size;
-  return mailbox::FilterEntries(changes, [&](const TableEntry& entry) {
+  const ByteView piece = std::exchange(changes, changes.subspan(taken.size)).first(taken.size);
+  return mailbox::FilterEntries(piece, [&](const TableEntry& entry) {
     const auto own = own_keys_.find(entry.name());
     return own == own_keys_.end() || own->second <= taken.follows;
   });

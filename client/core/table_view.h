@@ -24,7 +24,7 @@ struct TableLoad {
 // The gateway's order of commits decides a key's value. So another worker's change is kept from the application if one
 // of its own commits, which the gateway had not carried out by then, changes the same key.
 // That covers only the commits so far, and any event may cause another. So a batch's changes come first, as one event,
-// or in the table of the Resumed that begins it.
+// or in the table of the Resumed that begins it. They always end with a whole commit.
 class TableView {
  public:
   explicit TableView(Inbox& inbox) : inbox_(inbox) {}
@@ -54,14 +54,15 @@ class TableView {
     size_t size = 0;
   };
 
-  Bytes TakeWaiting(ByteView changes);  // those of the first that waits, less what is overridden
+  Bytes TakeWaiting(ByteView& changes);  // Takes the first piece from them, and gives it less what is overridden.
   void ForgetOwnThrough(RequestNumber through);
 
   Inbox& inbox_;
   mailbox::Share share_;
   TableLoad load_;
   std::optional<uint64_t> version_;
-  std::deque<Waiting> waiting_;
+  std::deque<Waiting> waiting_;  // a piece each
+  Bytes incomplete_;             // the last of those pieces, which are not in the inbox yet
   size_t waiting_bytes_ = 0;
 
   std::deque<std::pair<RequestNumber, Bytes>> own_;  // a worker's commits that others' changes may yet cross

@@ -125,6 +125,16 @@ Tally::Checkpoints Tally::LastCheckpoints() const {
   return checkpoints;
 }
 
+std::vector<uint64_t> Tally::HeldNotices() const {
+  std::vector<uint64_t> names;
+  for (const auto& [association, queue] : queues_) {
+    for (const Taken& taken : queue.UpTo(UINT64_MAX)) {
+      if (taken.name == MessageName{} && taken.last_tsn != 0) names.push_back(taken.last_tsn);
+    }
+  }
+  return names;
+}
+
 void Tally::Settle(Ticket ticket, bool accepted, absl::FunctionRef<void(const MessageName&, uint64_t)> visit) {
   for (; !unsettled_downs_.empty() && unsettled_downs_.front().first <= ticket; unsettled_downs_.pop_front()) {
     if (accepted) kept_.erase(unsettled_downs_.front().second);

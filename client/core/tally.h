@@ -52,6 +52,7 @@ class Tally {
   void Settle(Ticket ticket, bool accepted, absl::FunctionRef<void(const MessageName&, uint64_t last_tsn)> visit);
   // The last that was committed for each association of which a message was. A spool leaves those messages out.
   Checkpoints LastCheckpoints() const;
+  std::vector<uint64_t> HeldNotices() const;  // the names of the SendFailed that are taken and not consumed
 
  private:
   struct Taken {

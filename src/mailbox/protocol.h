@@ -19,7 +19,7 @@ inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
 inline constexpr uint16_t kVersion = 2;
 // Each end says which frames it can read, and gets none that is marked as later.
 inline constexpr uint8_t kRevision = 3;
-inline constexpr uint8_t kOldestRevision = 2;  // of version 2.0.1
+inline constexpr uint8_t kOldestRevision = 3;  // of version 3.0.0
 
 inline constexpr size_t kMaxHelloSize = kKiB;
 inline constexpr size_t kMaxSize = 11 * kMiB;
@@ -261,7 +261,6 @@ struct ClaimSpool {
 // From revision 3. Asks what the pair has kept of the application's ended lineages. Any instance may ask.
 struct AskKept {
   static constexpr uint8_t kType = 19;
-  static constexpr uint8_t kRevision = 3;
   uint32_t number = 0;             // the library's own count
   std::vector<Lineage> in_doubt;   // of which it has something left; only the first Seals::kLatest count
   std::vector<ClaimSpool> claims;  // Not sent: the server fills in those of the other instances.
@@ -630,9 +629,10 @@ struct TableEntries {
   uint64_t table_bytes = 0;    // as they count against its limit
   Bytes entries;
   bool follows_ahead = false;  // The load goes on from the last TableAhead, unless it begins anew.
+  bool is_partial = false;     // After Attached: it may end amid a commit, so it counts only with those that follow.
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.after, self.through, self.last_request, self.may_replace, self.entries,
-          Appended(self.table_bytes), Appended(self.follows_ahead));
+          Appended(self.table_bytes), Appended(self.follows_ahead), Appended(self.is_partial));
   }
 };
 

@@ -294,7 +294,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   if (hello.revision < frame::kOldestRevision) {
     old_libraries_[hello.application] = connection.last_heard;
     return Refusal{Fault::kVersion,
-                   "the application's library, or its `hitless exec`, is older than 2.0.1; upgrade it"};
+                   "the application's library, or its `hitless exec`, is older than 3.0.0; upgrade it"};
   }
   connection.greeted = true;
   absences_.OnHeard(connection.application);

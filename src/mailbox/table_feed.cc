@@ -56,8 +56,12 @@ TableFeed::Standing TableFeed::Tell(ByteBuffer& out, int64_t& credit, RequestNum
     frame::TableEntries piece{.term = term_, .after = reached_, .last_request = last_request, .may_replace = true};
     piece.through = reached_ =
         table->Pack(reached_, {.share = share_, .tombstones_after = 0, .leaves_out_own = true}, piece.entries);
-    if (piece.entries.empty() && told_ && reached_ < *told_ + kMostVersionsUntold) continue;
+    // A later commit may have replaced some rows of an earlier one, so only the present version is whole.
+    piece.is_partial = reached_ < table->version();
+    const bool completes = was_partial_ && !piece.is_partial;
+    if (piece.entries.empty() && !completes && told_ && reached_ < *told_ + kMostVersionsUntold) continue;
     told_ = reached_;
+    was_partial_ = piece.is_partial;
     credit -= static_cast<int64_t>(piece.entries.size());
     AppendRecord(out, piece);
   }

@@ -39,6 +39,7 @@ class TableFeed {
   uint64_t began_at_ = 0;         // the table's version when the load began
   uint64_t reached_;
   bool was_ahead_ = false;        // the last piece
+  bool was_partial_ = false;      // likewise
   std::optional<uint64_t> told_;  // the version in the last frame
 };
 

@@ -210,7 +210,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   a().End(id);
   application.Send(id, "repeated");
   Run(100ms);
-  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("wal resumed", "down 1", "unknown repeated"));
+  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("down 1", "unknown repeated"));
 }
 
 TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSentByASuccessor) {
@@ -229,7 +229,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSentByASuccessor) {
   b().Serve(now, kFirst, {2}, standby.log);
   application.Send(id, "repeated");
   Run(100ms);
-  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("wal resumed", "down 1", "unknown repeated"));
+  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("down 1", "unknown repeated"));
 }
 
 TEST_F(Sends, InvalidOnesAreRefusedByTheLibrary) {

@@ -271,11 +271,11 @@ TEST_F(Refusals, OnePeerHoldsNoMoreThanTheReserveWhateverTheLibrary) {
 
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }
 
-TEST_F(Refusals, LibraryBefore201IsToldToUpgradeAndItsApplicationCountsAsMissingMeanwhile) {
+TEST_F(Refusals, LibraryBefore300IsToldToUpgradeAndItsApplicationCountsAsMissingMeanwhile) {
   Write(frame::Hello{.application = "app"});
   ASSERT_THAT(a().server.NamesHeardSince(now), ElementsAre("app"));
   const ConnectionId current = std::exchange(connection, a().Accept());
-  ExpectRefusedAndHarmless("older than 2.0.1", frame::Hello{.application = "app", .revision = 1});
+  ExpectRefusedAndHarmless("older than 3.0.0", frame::Hello{.application = "app", .revision = 2});
   EXPECT_THAT(a().server.NamesHeardSince(now), IsEmpty());
   connection = current;
   now += 5s;
@@ -284,7 +284,7 @@ TEST_F(Refusals, LibraryBefore201IsToldToUpgradeAndItsApplicationCountsAsMissing
 }
 
 TEST_F(Refusals, LibraryThatStatesNoRevisionIsToldToUpgrade) {
-  ExpectRefusedAndHarmless("older than 2.0.1", HelloWithoutRevision{});
+  ExpectRefusedAndHarmless("older than 3.0.0", HelloWithoutRevision{});
 }
 
 TEST_F(Refusals, LibraryThatPredatesVouchersIsToldToUpgrade) {

@@ -71,6 +71,19 @@ TEST_F(Tables, AnswerWaitsForChangesThatTakeSeveralTurnsToTell) {
   EXPECT_THAT(second.copy, SizeIs(4000));
 }
 
+// It is larger than the library's buffer, and its last rows are not the second worker's to see.
+TEST_F(Tables, CommitOfManyPiecesIsSeenWholeOrNotAtAll) {
+  client::Entries changes = PutMany({}, 0, 2400, 2000);
+  for (const client::Entry& entry : PutMany(firsts, 0, 5000, 1)) changes.Add(entry);
+  ASSERT_TRUE(first.Commit(changes));
+  for (int turn = 0; turn < 100; ++turn) {
+    Run(1ms);
+    second.Receive();
+    ASSERT_THAT(second.copy.size(), ::testing::AnyOf(0, 2400));
+  }
+  EXPECT_THAT(second.copy, SizeIs(2400));
+}
+
 // The rows of another's part take turns to pass over, but no credit.
 TEST_F(Tables, AnswerWaitsForAChangeThatLiesBehindManyOfAnothersPart) {
   second.application->silent = true;

@@ -11,7 +11,7 @@ from rig import BIN, eventually, is_redundant
 from test_fleet import Fleet
 from test_upgrades import EARLIER, _install
 
-# It says what a library of 2.0.0 says, to both machines, and dials again a second after a refusal.
+# It says what a library of 2.0.1 says, to both machines, and dials again a second after a refusal.
 OLD_LIBRARY = """
 import socket, sys, threading, time
 
@@ -22,7 +22,7 @@ def attend(path, hello, ping):
                 gateway.connect(path)
                 gateway.sendall(hello)
                 while answer := gateway.recv(1 << 16):
-                    if b"older than 2.0.1" in answer:
+                    if b"older than 3.0.0" in answer:
                         open("refused", "w").close()
                     gateway.sendall(ping)
         except OSError:
@@ -43,7 +43,7 @@ def test_a_roll_stops_before_it_would_lock_out_an_older_library(make_site, earli
     site = make_site()
     operator = Operator(site, earlier)
     site.start_application("echo", "site/application/echo.key")
-    hello, ping = _frame(1, b"HTLS" + struct.pack("<HI4sB", 2, 4, b"echo", 1)), _frame(2, bytes(17))
+    hello, ping = _frame(1, b"HTLS" + struct.pack("<HI4sB", 2, 4, b"echo", 2)), _frame(2, bytes(17))
     sockets = [f"site/{node}/run/application.sock" for node in "ab"]
     library = site.office.start(sys.executable, "-c", OLD_LIBRARY, hello, ping, *sockets)
     eventually(lambda: site.a.status()["applications"][0]["connections"] == 2)

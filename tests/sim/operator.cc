@@ -1,5 +1,6 @@
 #include "operator.h"
 
+#include "mailbox/aside_queue.h"
 #include "site/gateway.h"
 #include "spool/file.h"
 
@@ -24,6 +25,7 @@ void ExportLateSpools(Site& site) {
     const spool::Index index = spool::ReadIndex(folder, status.id);
     if (!folder.files.try_emplace(spool::RemovalName(index.Edition())).second) continue;
     site.run.Trace("run", "spool {} is exported", spool::ToString(status.id));
+    if (mailbox::AsideQueue::IsMailboxOfOne(status.application)) continue;
     site.ledger.OnExported(index.head ? index.head->summary.checkpoint : Bytes());
     for (const auto& [number, entry] : index.blocks)
       site.ledger.OnExported(spool::ReadBlock(folder, status.id, entry.offset).value());

@@ -46,6 +46,7 @@ typedef enum {
   HITLESS_GATEWAY_TOO_OLD = 12,
 } hitless_mistake;
 
+/* A later library may add types. Pass over an event whose type you do not know. */
 typedef enum {
   HITLESS_MESSAGE = 0,
   HITLESS_UP = 1,

@@ -384,11 +384,10 @@ struct Reachability {
   std::string reason;  // if not: what is wrong with each endpoint, such as that it refuses our key
 };
 
-// The gateway has restarted from its disk, at some time since the associations' lineage began. Nobody can prove that
-// the disk had the last moments before that. If it had not, a commit may be undone, and messages may be missing or come
-// again unflagged. Each process that owns the mailbox is told once of the latest such restart.
+// It never comes, since a gateway resumes only from a disk that is proven to have everything. Programs may still name
+// it.
 struct WalResumed {
-  uint64_t number = 0;  // of that restart; keep it in your checkpoint, to tell whether a predecessor has dealt with it
+  uint64_t number = 0;
 };
 
 enum class Answer {

@@ -206,7 +206,7 @@ class Refused(Event):
 
 @dataclass
 class WalResumed(Event):
-    """The gateway has restarted from its disk, which may have lacked the last moments."""
+    """It never comes. Programs may still name it."""
 
     number: int
 
@@ -340,8 +340,8 @@ def figures_from_native(flat: native.Figures) -> Figures:
 
 
 def from_native(flat: native.Event) -> Event:
-    """Any but a message."""
-    event = _CONVERTERS[flat.type](flat)
+    """Any but a message. One of a later library's types is a plain Event, which programs pass over."""
+    event = _CONVERTERS.get(flat.type, lambda _: Event())(flat)
     event.sequence = flat.sequence
     event.maybe_seen = _has(flat, native.MAYBE_SEEN)
     return event

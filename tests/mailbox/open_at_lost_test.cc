@@ -1,0 +1,136 @@
+// What an application has left open when it receives Lost: notices that it has not committed, orders that have no
+// answer, and what its library holds back for the seal.
+#include "spools.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+// The application has taken the notice for its send "accepted".
+class NoticeAtLost : public Spools, public ::testing::WithParamInterface<bool> {
+ protected:
+  NoticeAtLost() {
+    if (GetParam()) {
+      Kill(*application);
+      application = &StartOwner({.per_association = true});
+      application->Drain();
+    }
+    EXPECT_EQ(application->Send(id, "charge"), Status::kOk);
+    Run();
+    a().End(id);
+    Run();
+    EXPECT_THAT(application->Drain(), Contains(HasSubstr("charge")));
+    wal = a().replica->log;
+  }
+
+  Bytes wal;
+};
+
+INSTANTIATE_TEST_SUITE_P(PerAssociation, NoticeAtLost, ::testing::Bool());
+
+TEST_P(NoticeAtLost, ThatIsNotCommittedComesAgainFromTheSpool) {
+  b().more_to_come = true;
+  Lose();
+  Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/true); });
+  EXPECT_THAT(application->Drain(), Not(Contains(HasSubstr("charge"))));
+  EXPECT_THAT(Read(), Contains("unknown charge").Times(1));
+}
+
+TEST_P(NoticeAtLost, ThatIsNotCommittedComesAgainFromTheLibraryIfNoCopyIsLeft) {
+  ColdStart();
+  Run();
+  Lines events = application->Drain();
+  Run(600ms);
+  std::ranges::copy(application->Drain(), std::back_inserter(events));
+  EXPECT_THAT(events, Contains("unknown charge (seen?)").Times(1));
+}
+
+TEST_P(NoticeAtLost, ThatIsCommittedAheadOfTheLostDoesNotComeAgain) {
+  b().more_to_come = true;
+  ColdStart();
+  Run();
+  ASSERT_EQ(application->Commit({}, "has the notice"), Status::kOk);
+  application->Drain();
+  Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/true); });
+  EXPECT_THAT(application->Drain(), Not(Contains(HasSubstr("charge"))));
+  EXPECT_THAT(Read(), Not(Contains(HasSubstr("charge"))));
+}
+
+TEST_F(Lineages, OrderThatHasNoAnswerAtLostIsCancelled) {
+  Begin();
+  const auto connect = [&](uint64_t context) {
+    return application->core.Order(client::ToOrder(sctp::Order::Kind::kConnect, context, 0, {{"192.0.2.9"}, 2905}));
+  };
+  ASSERT_TRUE(connect(7));
+  Run();
+  ASSERT_THAT(application->Drain(), Contains(HasSubstr("answered 7")));
+  machines[0].silent = true;
+  ASSERT_TRUE(connect(8));
+  ColdStart();
+  Run();
+  const Lines events = application->Drain();
+  EXPECT_THAT(events, Contains(fmt::format("answered 8 {}", static_cast<int>(client::Answer::kCancelled))).Times(1));
+  EXPECT_THAT(events, Not(Contains(HasSubstr("answered 7"))));
+}
+
+// The spool waits for a machine, and the library holds back a message and the notice of a send.
+class HeldForTheSeal : public Spools {
+ protected:
+  HeldForTheSeal() {
+    application->Drain();
+    a().replica->Arrive(id, "one");
+    Run();
+    wal = a().replica->log;
+    b().more_to_come = true;
+    application->silent = true;
+    ColdStart();
+    Run(1s);
+    application->silent = false;
+    Run(1200ms);
+    application->Drain();
+    Run();
+  }
+  Lines SetAside() {
+    Lines lines;
+    DeliveryNumber after;
+    for (const AsideQueue::Entry& entry : b().server.AsideOf("app")->List(after))
+      lines.push_back(fmt::format("{} for port {}", Text(entry.item.payload), entry.item.local_port));
+    return lines;
+  }
+
+  Bytes wal;
+};
+
+TEST_F(HeldForTheSeal, IsSetAsideIfTheApplicationDies) {
+  EXPECT_THAT(SetAside(), IsEmpty());
+  Succeed();
+  EXPECT_THAT(SetAside(), ::testing::UnorderedElementsAre("one for port 2905", "accepted for port 2905"));
+}
+
+TEST_F(HeldForTheSeal, IsWithdrawnOnceTheApplicationOrTheSpoolHasIt) {
+  Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/false); });
+  EXPECT_THAT(application->Drain(), Contains(HasSubstr("accepted")));
+  Run();
+  Succeed();
+  EXPECT_THAT(SetAside(), IsEmpty());
+}
+
+TEST_F(Spools, ReleaseIsAnsweredThoughItsOwnerIsReplacedAsStuckMeanwhile) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  SpoolOnPrimary(wal, /*exact=*/true);
+  application->Drain();
+  Start();
+  ASSERT_THAT(Read(2), Contains("one"));
+  Run(20ms);
+  ASSERT_EQ(b().server.HandOver(now, "app"), std::nullopt);
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  application->core.Flush(now);
+  Run(600ms);
+  EXPECT_NE(application->core.SpoolRelease(), Status::kTimedOut);
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -53,6 +53,12 @@ void Link::Claim(const frame::ClaimSpool& claim) {
   if (has_answered() && std::exchange(claimed_, claim) != claim) AppendRecord(output_, claim);
 }
 
+// Workers are waited for as long after a takeover as before it.
+Instant Link::missed_after_takeover_from() const {
+  if (options_.worker || role_.serving || !has_answered()) return kNever;
+  return pinged_at_ + frame::kPingsMissedAfterTakeover * role_.ping_interval;
+}
+
 Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived) {
   // If we were not running ourselves, the silence proves nothing.
   if (now > std::exchange(last_flush_, now) + options_.silence_timeout / 2) last_heard_ = now;

@@ -4,14 +4,20 @@
 
 namespace hitless::client {
 
-// Counts the times that no primary was heard for as long as one waits before it gives the mailbox to a twin. The cause
-// may be the gateways, the network, or a pause of this process.
+// Counts the times that a twin may have been given the mailbox. No primary was heard for as long as one waits before it
+// does that. Or the standby may have taken over, and it waits less long: the primary has lost its lease, or this
+// process has been too late to ping the standby.
 //
 // In that time another instance may have had the messages that wait here, or in the socket. So after each silence they
 // wait for the answer to a question that was asked after it.
 class Silences {
  public:
-  void Watch(Instant now) { is_silent_ = is_silent_ || now > silent_from_; }
+  void Watch(Instant now) {
+    is_silent_ = is_silent_ || now > std::min(silent_from_, missed_from_);
+    if (is_silent_) missed_from_ = kNever;  // The next ping goes with the question.
+  }
+  void Begin() { is_silent_ = true; }
+  void SetMissedFrom(Instant at) { missed_from_ = at; }  // by the standby, unless it is pinged again
   void OnHeard(Instant now, const frame::Role& primary) {
     Watch(now);
     if (std::exchange(is_silent_, false)) ++count_;
@@ -24,6 +30,7 @@ class Silences {
 
  private:
   Instant silent_from_ = kLongAgo;
+  Instant missed_from_ = kNever;
   bool is_silent_ = true;
   uint64_t count_ = 0;
 };

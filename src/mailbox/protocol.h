@@ -36,6 +36,8 @@ inline constexpr int kMaxSpoolRequests = 64;  // that are not answered yet
 inline constexpr Duration kPingInterval = 10ms;  // the shortest; a Role may ask for a longer one
 inline constexpr Duration kRoleInterval = 50ms;
 inline constexpr int kPingsMissedByAnOwner = 10;  // before a twin gets its mailbox
+// After a takeover the owner may well have died with the primary, and every message waits for its twin.
+inline constexpr int kPingsMissedAfterTakeover = 3;
 
 // What a gateway vouches for: see vouchers.h.
 
@@ -355,8 +357,9 @@ struct Role {
   // The last lineage that this process has stopped serving without a handover. It keeps its copy until a successor or a
   // spool has each unconsumed message.
   std::optional<Lineage> stepped_aside_from;
-  DeliveryNumber doubted;   // From 2.0.1 only: any instance may have had the deliveries up to here from a spool.
-  std::string spool_waits;  // If one does: for which machine, and what an operator can do.
+  DeliveryNumber doubted;    // From 2.0.1 only: any instance may have had the deliveries up to here from a spool.
+  std::string spool_waits;   // If one does: for which machine, and what an operator can do.
+  bool lacks_lease = false;  // It serves, but its mate may have taken over, and given the mailbox to a twin.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -366,7 +369,8 @@ struct Role {
           Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(second_constant),
           Appended(self.endpoints), Appended(self.revision), Appended(self.spool), Appended(self.last_read),
           Appended(self.request_window), Appended(self.table_room), Appended(self.is_watching),
-          Appended(self.stepped_aside_from), Appended(self.doubted), Appended(self.spool_waits));
+          Appended(self.stepped_aside_from), Appended(self.doubted), Appended(self.spool_waits),
+          Appended(self.lacks_lease));
   }
 };
 

@@ -484,7 +484,8 @@ void Server::Announce(const Connection& connection) {
                    .spool = spools.offer,
                    .table_room = TableRoomOf(connection.application),
                    .stepped_aside_from = stepped_aside_from_,
-                   .spool_waits = DescribeWait(spools.awaits)};
+                   .spool_waits = DescribeWait(spools.awaits),
+                   .lacks_lease = lacks_lease_};
   if (serving_)
     std::tie(role.lineage, role.epoch, role.former) =
         std::tie(serving_->service.lineage, serving_->service.epoch, serving_->service.former);
@@ -508,6 +509,8 @@ void Server::AnnounceToAll() {
 
 Instant Server::Flush(Instant now) {
   if (serving_) serving_->service.engine.SetAbsences(now, absences_.absences());
+  const bool lacked_lease = std::exchange(lacks_lease_, serving_ && !outbox_.has_lease());
+  if (lacks_lease_ && !lacked_lease) AnnounceToAll();
   if (now >= looked_at_ + frame::kRoleInterval) {
     looked_at_ = now;
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));

@@ -136,6 +136,7 @@ class Server {
   WorkerTimeout worker_timeout_;
   std::unique_ptr<Term> serving_;
   std::optional<Lineage> stepped_aside_from_;     // as in frame::Role
+  bool lacks_lease_ = false;                      // likewise
   std::map<std::string, Instant> old_libraries_;  // when one of each application was last refused
   Duration unfinished_for_{};
 };

@@ -21,6 +21,7 @@ class Outbox {
   virtual GateMark passed() = 0;
   // Whether another lineage may have begun meanwhile. The gate of a lone primary does not rule that out.
   virtual bool may_be_superseded() = 0;
+  virtual bool has_lease() = 0;  // While it has, the mate cannot have taken over.
   // Past the gate: roles and refusals, which promise nothing, and deliveries whose mark has passed.
   virtual void SendNow(ConnectionId connection, ByteView whole_frames) = 0;
   virtual void SendDeferred(ConnectionId connection, std::unique_ptr<DeferredBytes> whole_frames) {  // likewise

@@ -7,8 +7,6 @@
 namespace hitless::mailbox {
 namespace {
 
-// After a takeover the owner may well have died with the primary, and every message waits for its twin.
-constexpr int kPingsMissedAfterTakeover = 3;
 constexpr Duration kTimeToAttach = 10ms;
 // After a restart, an owner that is alive has first to dial again.
 constexpr Duration kTimeToConnect = 250ms;
@@ -32,7 +30,7 @@ Instant Succession::GoneAt(const OwnerSigns& signs) const {
   const auto departure = std::ranges::find(departures_, signs.owner, &Departure::instance);
   const bool has_departed = departure != departures_.end();
   if (!signs.connected) return has_departed ? departure->gone_at : term_began_ + kTimeToConnect;
-  return std::max({signs.last_heard + kPingsMissedAfterTakeover * ping_interval_, term_began_ + kTimeToAttach,
+  return std::max({signs.last_heard + frame::kPingsMissedAfterTakeover * ping_interval_, term_began_ + kTimeToAttach,
                    has_departed ? departure->gone_at : kLongAgo});
 }
 

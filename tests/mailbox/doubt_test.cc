@@ -46,6 +46,27 @@ class SilentOwner : public Spools {
   Application& owner = *application;
 };
 
+TEST_F(SilentOwner, GetsNothingAfterAPauseInWhichOnlyASuccessorWouldHaveReplacedIt) {
+  Application& twin = Start();
+  Run(20ms);
+  owner.silent = true;
+  TakeOver();
+  Run(70ms);
+  ASSERT_THAT(twin.Drain(), Contains(StartsWith("one")));
+  EXPECT_THAT(Wake(), IsEmpty());
+}
+
+TEST_F(SilentOwner, GetsNothingWhileThePrimaryThatItHearsHasNoLease) {
+  a().gate_shut = a().lacks_lease = true;
+  Run(2ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+  Run(500ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+  a().gate_shut = a().lacks_lease = false;
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre("one"));
+}
+
 TEST_F(SilentOwner, GetsItsMessagesUnflaggedOnceThePrimaryHasConfirmedIt) {
   owner.silent = true;
   Run(1s);
@@ -60,7 +81,7 @@ TEST_F(SilentOwner, GetsItsMessagesUnflaggedOnceThePrimaryHasConfirmedIt) {
 
 TEST_F(SilentOwner, IsNotHeldUpByAPauseThatNoTwinCouldUse) {
   owner.silent = true;
-  Run(40ms);
+  Run(19ms);  // With the time since its last ping, that is just under what a successor waits.
   EXPECT_THAT(Wake(), ElementsAre("one"));
 }
 

@@ -51,6 +51,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   Server server;
   std::unique_ptr<Replica> replica;
   std::map<ConnectionId, Pipe> pipes;
+  bool lacks_lease = false;
   bool gate_shut = false;
   bool from_wal = false;          // for the next Serve
   std::optional<Lineage> former;  // likewise
@@ -84,6 +85,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   size_t Backlog(ConnectionId id) override { return pipes[id].to_client.size(); }
   GateMark Mark() override { return passed_.next(); }
   GateMark passed() override { return passed_; }
+  bool has_lease() override { return !lacks_lease; }
   bool may_be_superseded() override { return cut_off; }
   void SendNow(ConnectionId id, ByteView frames) override { Append(pipes[id].to_client, frames); }
   void Close(ConnectionId id) override { pipes[id].closed = true; }

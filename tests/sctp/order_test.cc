@@ -60,6 +60,15 @@ TEST_P(Ordering, PermitsAndOtherApplicationsLimitPortsAndPeers) {
   EXPECT_FALSE(InitIsAnswered());
 }
 
+TEST_P(Ordering, ApplicationThatHasLeftTheConfigurationHoldsNoPort) {
+  ASSERT_EQ(Place({.kind = kListen, .local_port = 3000}), Answer::kDone);
+  gateway.config.permits.erase(gateway.config.permits.begin());
+  MaybeHandOver();
+  EXPECT_EQ(Place({.kind = kListen, .local_port = 3000}, "rival"), Answer::kDone);
+  Connect();
+  EXPECT_EQ(inbox().last_application, "rival");
+}
+
 TEST_P(Ordering, ConnectComesUpWithItsContextAndIsNotRepeated) {
   EXPECT_EQ(Place(ToPeer(kConnect)), Answer::kDone);
   EXPECT_EQ(peer.Take(), Lines{"INIT"});

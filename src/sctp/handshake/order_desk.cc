@@ -13,6 +13,16 @@ Ending Withdrawal() {
           Objection{wire::CauseCode::kUserInitiatedAbort}};
 }
 
+bool HasListener(const Config& config, const std::string& application, uint16_t port) {
+  return absl::c_any_of(config.listeners,
+                        [&](const Listener& each) { return each.application == application && each.port == port; });
+}
+
+bool HasPermit(const Config& config, const std::string& application, uint16_t port) {
+  return absl::c_any_of(config.permits,
+                        [&](const Permit& each) { return each.application == application && each.Covers(port); });
+}
+
 }  // namespace
 
 Answer OrderDesk::Take(const std::string& application, const Order& order) {
@@ -33,12 +43,10 @@ Answer OrderDesk::Take(const std::string& application, const Order& order) {
 Answer OrderDesk::Listen(const std::string& application, uint16_t port, const Tuning& tuning) {
   const Config& config = context_.config;
   const auto& listening = context_.store.orders().listening;
-  const auto is_own = [&](const Listener& each) { return each.application == application && each.port == port; };
-  const auto permits = [&](const Permit& each) { return each.application == application && each.Covers(port); };
-  if (absl::c_any_of(config.listeners, is_own)) {
+  if (HasListener(config, application, port)) {
     // Applications may share a configured port. The first to ask gets to tune its associations.
-    if (listening.contains(port) && listening.at(port).application != application) return Answer::kDone;
-  } else if (absl::c_none_of(config.permits, permits)) {
+    if (HasOthersOrder(application, port)) return Answer::kDone;
+  } else if (!HasPermit(config, application, port)) {
     return Answer::kNotPermitted;
   } else if (IsOthers(application, port)) {
     return Answer::kInUse;
@@ -129,8 +137,16 @@ bool OrderDesk::IsOthers(const std::string& application, uint16_t port) const {
     if (listener.port == port && listener.application == application) return false;
     others = others || listener.port == port;
   }
+  return others || HasOthersOrder(application, port);
+}
+
+// An order holds its port only for as long as the configuration allows it, as Acceptor::FindOwner has it too.
+bool OrderDesk::HasOthersOrder(const std::string& application, uint16_t port) const {
   const auto& listening = context_.store.orders().listening;
-  return others || (listening.contains(port) && listening.at(port).application != application);
+  const auto order = listening.find(port);
+  if (order == listening.end() || order->second.application == application) return false;
+  const std::string& other = order->second.application;
+  return HasListener(context_.config, other, port) || HasPermit(context_.config, other, port);
 }
 
 bool OrderDesk::IsTaken(const Dial& dial) const {

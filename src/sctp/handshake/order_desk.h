@@ -19,6 +19,7 @@ class OrderDesk {
   Answer HoldDial(const DialHold& hold, bool held);
   const Permit* FindPermit(const std::string& application, const Order& order) const;
   bool IsOthers(const std::string& application, uint16_t port) const;
+  bool HasOthersOrder(const std::string& application, uint16_t port) const;
   bool IsTaken(const Dial& dial) const;
   std::optional<uint16_t> DrawPort(Dial dial, const Permit& permit);
 

@@ -34,6 +34,15 @@ def test_a_certificate_serves_only_its_own_application(folder, near, attach):
     assert "application" in refused.reason
 
 
+def test_a_certificate_that_bears_a_pools_name_is_refused(folder, near, attach):
+    near.kill()
+    near.edit('name = "app"', 'name = "other"')
+    near.edit('application = "app" }]', 'pool = "app" }]\npool.app.backends = ["192.0.2.11:2905"]')
+    near.start()
+    application = attach(near.address, **certificate(folder, "app"))
+    assert not application.next(hitless.Reachability).reachable
+
+
 def test_a_gateway_whose_certificate_names_another_host_is_not_trusted(folder, far, attach):
     assert "verify failed" in attach(far.address, **certificate(folder, "app")).next(hitless.Refused).reason
 

@@ -229,7 +229,8 @@ void Connections::Adopt(Acceptor::Arrival arrival) {
 
 // Each may have as many connections as it leaves free. Local users who may be any application count one by one.
 std::optional<std::string> Connections::WhyRefuse(const Acceptor::Arrival& application) const {
-  if (!credentials_->Admits(application.identity, application.proof)) return "its credential has just been replaced";
+  if (!credentials_->Admits(application.identity, application.proof))
+    return "its credential has just been replaced, or is a certificate with the name of a pool";
   const size_t own = std::ranges::count_if(connections_, [&](const auto& entry) {
     const Connection& other = entry.second;
     return other.identity == application.identity && (!other.identity.empty() || other.proof == application.proof);

@@ -34,7 +34,10 @@ absl::StatusOr<std::shared_ptr<const Credentials>> Credentials::Of(const Config&
                                                     application.name, application.user));
     }
   }
-  for (const proxy::PoolSettings& pool : config.pools) credentials->keys_[pool.name] = config.accepted_keys();
+  for (const proxy::PoolSettings& pool : config.pools) {
+    credentials->keys_[pool.name] = config.accepted_keys();
+    credentials->pools_.insert(pool.name);
+  }
   credentials->keys_.merge(CourierIdentities(config));
   auto tls = TlsContext::ForServer(credentials->keys_, config.application_tls);
   if (!tls.ok()) return tls.status();
@@ -61,7 +64,8 @@ bool Credentials::Admits(const std::string& identity, const Proof& proof) const 
   const auto found = keys_.find(identity);
   if (found == keys_.end()) return false;
   if (const Key* key = std::get_if<Key>(&proof)) return std::ranges::count(found->second, *key) > 0;
-  if (IsCourier(identity)) return false;  // No authority speaks for the pair's machines.
+  // No authority speaks for the pair's machines.
+  if (IsCourier(identity) || pools_.contains(identity)) return false;
   const auto& vouchers = std::get<std::vector<Fingerprint>>(proof);
   return !vouchers.empty() &&
          std::ranges::all_of(vouchers, [&](const Fingerprint& each) { return authorities_.contains(each); });

@@ -24,6 +24,7 @@ class Credentials {
 
  private:
   TlsContext::Identities keys_;
+  std::set<std::string> pools_;
   std::set<Fingerprint> authorities_;
   std::map<uid_t, std::string> users_;
   std::shared_ptr<const TlsContext> tls_;

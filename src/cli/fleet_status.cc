@@ -36,12 +36,8 @@ Summary Summarize(const FleetMember& member) {
   const Json exposed = methods.contains("exposed") ? methods["exposed"] : Json();
   if (status.at("verdict") == "unprotected")
     return {Health::kUnprotected, status.at("why_unprotected"), status, exposed};
-  for (const Json& application : status.at("applications")) {
-    if (!application.value("stalled", false)) continue;
-    return {Health::kStalled, Text(application.at("name")) + " does not consume its messages", status, exposed};
-  }
-  if (const std::optional<std::string> reader = member.pair.AbsentReaderOfSpool())
-    return {Health::kStalled, "a spool waits for " + *reader, status, exposed};
+  if (std::optional<std::string> why = member.pair.WhyUnserved())
+    return {Health::kStalled, *std::move(why), status, exposed};
   const auto maintained =
       std::find_if(member.pair.nodes.begin(), member.pair.nodes.end(), std::mem_fn(&Node::in_maintenance));
   const std::string remark = maintained == member.pair.nodes.end() ? "" : maintained->name + " is in maintenance";

@@ -67,10 +67,6 @@ void Node::Refresh(bool fresh) {
   if (status.ok() && !(IsStatus(*status) && status->at("node") == name)) {
     status = absl::UnavailableError("what answers is not the Hitless node " + name);
   }
-  if (!status.ok() || status->contains("redundant")) return;
-  // Version 2.0.1 calls every redundant pair protected.
-  (*status)["redundant"] = status->at("protected");
-  (*status)["protected"] = status->value("verdict", "") == "protected";
 }
 
 std::string Node::WhyNotRedundant() const {
@@ -204,11 +200,21 @@ absl::StatusOr<const Node*> Pair::Primary() const {
   return absl::FailedPreconditionError(fmt::format("no primary answers ({})", fmt::join(others, "; ")));
 }
 
-// A provisional spool of the living lineage waits for nobody, and never reaches the primary.
-std::optional<std::string> Pair::AbsentReaderOfSpool() const {
+std::optional<std::string> Pair::WhyUnserved() const {
   const absl::StatusOr<const Node*> primary = Primary();
   if (!primary.ok()) return std::nullopt;
   const Json& status = *(*primary)->status;
+  for (const Json& pool : status.value("pools", Json::array())) {
+    if (!pool.at("accepts")) return fmt::format("the pool {} refuses new peers", Text(pool.at("name")));
+  }
+  for (const Json& application : status.at("applications")) {
+    if (application.value("stalled", false) || (!application.at("attached") && application.at("uncommitted") != 0))
+      return Text(application.at("name")) + " does not consume its messages";
+  }
+  for (const Json& machine : status.value("spools_wait_for", Json::array()))
+    return "a spool waits for the machine " + Text(machine);
+  // Nobody is ever attached for messages that were set aside. A provisional spool of the living lineage waits for
+  // nobody, and never reaches the primary.
   for (const Node& node : nodes) {
     for (const Json& spool : node.status.ok() ? node.status->value("spools", Json::array()) : Json::array()) {
       const auto reads_it = [&](const Json& each) {
@@ -217,7 +223,7 @@ std::optional<std::string> Pair::AbsentReaderOfSpool() const {
       const bool is_due = &node == *primary || !spool.value("provisional", false);
       const bool has_messages = spool.at("messages") != 0 || spool.at("sends") != 0;
       if (is_due && has_messages && std::ranges::none_of(status.at("applications"), reads_it))
-        return Text(spool.at("application"));
+        return "a spool waits for " + Text(spool.at("application"));
     }
   }
   return std::nullopt;

@@ -45,9 +45,8 @@ struct Pair {
   void Refresh(bool fresh = false);
 
   absl::StatusOr<const Node*> Primary() const;  // if both claim to be, the one with the later epoch
-  // The application of a spool whose messages nobody is attached to read, if there is one. Nobody ever is for those
-  // that were set aside.
-  std::optional<std::string> AbsentReaderOfSpool() const;
+  // Why some messages or peers wait for somebody who may never come, if they do. Commands then exit with kUnserved.
+  std::optional<std::string> WhyUnserved() const;
   absl::StatusOr<std::string> CommandPrimary(const std::string& path, const Json& request = Json::object()) const;
   absl::StatusOr<Json> FailoverMethods() const;  // the primary's /failover-methods
 

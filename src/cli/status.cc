@@ -216,17 +216,6 @@ absl::StatusOr<Json> Combine(const Pair& pair) {
   return self;
 }
 
-bool MessagesWaitForNobody(const Pair& pair) {
-  const absl::StatusOr<const Node*> primary = pair.Primary();
-  if (!primary.ok()) return false;
-  const auto refuses = [](const Json& pool) { return !pool.at("accepts").get<bool>(); };
-  if (std::ranges::any_of((*primary)->status->value("pools", Json::array()), refuses)) return true;
-  const Json& applications = (*primary)->status->at("applications");
-  return std::any_of(applications.begin(), applications.end(), [](const Json& each) {
-    return each.value("stalled", false) || (!each.at("attached") && each.at("uncommitted") != 0);
-  });
-}
-
 [[noreturn]] void Watch(const host::Config& config, Format format) {
   std::signal(SIGPIPE, SIG_DFL);  // Unlike a gateway, this should end with its reader.
   for (;; std::this_thread::sleep_for(kWatchInterval)) {
@@ -254,7 +243,7 @@ Outcome Status(const host::Config& config, bool watch, Format format) {
   format == Format::kJson ? PrintJson(*self) : Print(pair, *self, config.away);
   const bool single = self->at("single");
   if (!single && self->at("verdict") == "unprotected") return Exit::kUnprotected;
-  if (MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool()) return Exit::kUnserved;
+  if (pair.WhyUnserved()) return Exit::kUnserved;
   return single || self->at("protected") ? Exit::kDone : Exit::kPartlyProtected;
 }
 

@@ -51,6 +51,7 @@ class Roll : public host::LoopbackPair {
                    {"started_ms", HadCommand(node) ? 2 : 1},
                    {"associations", 0},
                    {"protected", true},
+                   {"redundant", true},
                    {"why_unprotected", ""},
                    {"why_not_stop", {{"primary", ""}, {"standby", ""}}},
                    {"standby", "b"},
@@ -121,7 +122,7 @@ TEST_F(Roll, WaitsForASpoolThatIsBeingWrittenAndStopsNoGatewayWhoseWriteHangs) {
 TEST_F(Roll, UnsavedSpoolForbidsStoppingOnlyTheMachineThatHasIt) {
   for (const std::string holder : {"a", "b"}) {
     amend_ = [holder](Json& status) {
-      status["protected"] = false;
+      status["protected"] = status["redundant"] = false;
       status["flaws"] = status["all_flaws"] = Json::array({"unsaved-spool"});
       status["why_not_stop"] = {{"primary", ""}, {"standby", ""}};
       if (status["node"] == holder) status["spools"].push_back({{"state", "in-memory"}});

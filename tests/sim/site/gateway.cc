@@ -494,7 +494,8 @@ void Gateway::TryDisk(size_t) {
       size_t taken = 0;
       for (const auto& [segment, file] : machine_.disk.files()) taken += file.bytes.size();
       disk_found_full_at_ = failure ? run_.now() : kLongAgo;
-      node_->OnDiskMeasured(failure ? 0 : SIZE_MAX, failure ? taken : SIZE_MAX);
+      constexpr size_t kAmple = size_t{1} << 40;  // The greatest value would say that the room is not known.
+      node_->OnDiskMeasured(failure ? 0 : kAmple, failure ? taken : kAmple);
       node_->OnDiskTried(failure);
     });
   });

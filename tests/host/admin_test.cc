@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <httplib.h>
 
@@ -5,6 +6,7 @@
 
 #include "host/admin/client.h"
 #include "host/admin/request.h"
+#include "host/admin/seal.h"
 #include "host/admin/server.h"
 #include "host/authenticator.h"
 #include "host/system/socket.h"
@@ -21,6 +23,7 @@ class AdminTest : public LoopbackPair {
     });
     server_.AddQuery("/large", [](const AdminRequest&) { return AdminReply{.body = std::string(8 * kMiB, 'x')}; });
     server_.AddCommand("/count", [this](const AdminRequest&) { return AdminReply{.body = std::to_string(++count_)}; });
+    server_.AddCommand("/mailbox/echo", [](const AdminRequest& request) { return AdminReply{.body = request.body}; });
     server_.AddCommand("/refuse", [](const AdminRequest&) { return AdminReply::Error(409, "not now"); });
     EXPECT_EQ(server_.Start(config_), absl::OkStatus());
   }
@@ -48,6 +51,22 @@ class AdminTest : public LoopbackPair {
 };
 
 TEST_F(AdminTest, QueriesNeedNoKey) { EXPECT_EQ(Remote(Key{{1}}).Query("/echo?word=hi").value(), "hi"); }
+
+TEST_F(AdminTest, CommandThatCarriesMessagesCrossesTheNetworkOnlySealed) {
+  EXPECT_EQ(Remote(config_.key).Command("/mailbox/echo", "secret").value(), "secret");
+  EXPECT_EQ(AdminClient::Local(config_).Command("/mailbox/echo", "secret").value(), "secret");
+  const auto post = [&](const std::string& body) {
+    const std::string challenge = Remote(config_.key).Query("/challenge").value();
+    const httplib::Headers signature = {
+        {kSignatureHeader, *SignCommand(config_.key, challenge, "/mailbox/echo", body)}};
+    httplib::Client client(config_.self().management.ToString(), config_.ports.admin);
+    return client.Post("/mailbox/echo", signature, body, "application/json").value();
+  };
+  EXPECT_EQ(post("secret").status, 400);
+  const httplib::Response answer = post(absl::Base64Escape(Seal(AdminKey(config_.key).ForSealing(), {}, "secret")));
+  EXPECT_EQ(answer.status, 200);
+  EXPECT_EQ(answer.body.find("secret"), std::string::npos);
+}
 
 TEST_F(AdminTest, PeerOnASharedInterfaceCannotReadTheStatus) {
   Config config = ConfigOf(Side::kB);

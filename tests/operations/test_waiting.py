@@ -28,12 +28,6 @@ def test_a_partly_protected_pair_is_called_protected_nowhere(make_site: Callable
         assert [metrics[f"hitless_{name}"] for name in ("protected", "unprotected", "redundant")] == [0, 0, 1]
 
 
-def test_the_fleet_roll_of_the_last_release_is_told_what_it_waits_for(make_site: Callable[[], Site]) -> None:
-    site = start_with_an_exposed_peer(make_site)
-    status = json.loads(site.a.get("/status", "--user-agent", "cpp-httplib/0.11.4")[1])
-    assert (status["verdict"], status["protected"]) == ("partly-protected", True)
-
-
 def test_wait_ends_once_a_restarted_standby_is_back_whatever_the_caveats(make_site: Callable[[], Site]) -> None:
     site = start_with_an_exposed_peer(make_site)
     site.b.kill()

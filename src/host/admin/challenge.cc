@@ -68,20 +68,22 @@ std::string Challenger::Current(Instant now) {
   return challenges_.front().text;
 }
 
-bool Challenger::Admit(Instant now, std::string_view header, std::string_view path, std::string_view body) {
-  if (!BeginsWithWord(header) || !IsOneLine(body)) return false;
+std::optional<AdminKey> Challenger::Admit(Instant now, std::string_view header, std::string_view path,
+                                          std::string_view body) {
+  if (!BeginsWithWord(header) || !IsOneLine(body)) return std::nullopt;
   const std::string_view signature = header.substr(0, kWordSize), nonce = header.substr(kWordSize);
-  if (nonce.size() != 1 + kWordSize || nonce.front() != ' ') return false;
+  if (nonce.size() != 1 + kWordSize || nonce.front() != ' ') return std::nullopt;
   const std::lock_guard lock(mutex_);
   for (Challenge& challenge : challenges_) {
     const auto signed_it = [&](const Key& key) {
       return CRYPTO_memcmp(signature.data(), SignatureOf(key, challenge.text, nonce, path, body).data(), kWordSize) ==
              0;
     };
-    if (now - challenge.issued > kExpiresAfter || std::ranges::none_of(keys_, signed_it)) continue;
-    return challenge.used.emplace(signature).second;
+    const auto key = std::ranges::find_if(keys_, signed_it);
+    if (now - challenge.issued > kExpiresAfter || key == keys_.end()) continue;
+    return challenge.used.emplace(signature).second ? std::optional<AdminKey>(*key) : std::nullopt;
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace hitless::host

@@ -24,9 +24,13 @@ struct AdminKey {
 
   AdminKey() : AdminKey(Key{}) {}
   AdminKey(const Key& pair_key) : derived(pair_key.Derive(kPurpose)) {}
+  Key ForSealing() const { return derived.Derive("sealed commands"); }
 
   Key derived;
 };
+
+// Over the network, the body of such a command and of its answer are sealed, and the body is then in Base64.
+inline bool CarriesMessages(std::string_view path) { return path.starts_with("/mailbox/"); }
 
 std::string AddresseeName(const Config& config, const Machine& machine);
 
@@ -42,7 +46,8 @@ class Challenger {
   void SetKeys(std::vector<Key> accepted);
   void SetName(std::string addressee);
   std::string Current(Instant now);
-  bool Admit(Instant now, std::string_view header, std::string_view path, std::string_view body);
+  // Returns the key that has signed it.
+  std::optional<AdminKey> Admit(Instant now, std::string_view header, std::string_view path, std::string_view body);
 
  private:
   struct Challenge {

@@ -1,11 +1,13 @@
 #include "host/admin/client.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <httplib.h>
 #include <pwd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "host/admin/seal.h"
 #include "host/kernel/inspection.h"
 
 namespace hitless::host {
@@ -53,7 +55,6 @@ httplib::Client AdminClient::Connect(Duration timeout) const {
   httplib::Client client(host_, port_);
   if (port_ == 0) client.set_address_family(AF_UNIX);
   client.set_interface(source_);
-  client.set_default_headers({{"User-Agent", "hitless"}});  // see AdminRequest::is_from_earlier_command
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(1s);
   client.set_read_timeout(timeout);
@@ -64,9 +65,18 @@ absl::StatusOr<std::string> AdminClient::Query(const std::string& path) const {
   return BodyOf(Connect(kQueryTimeout).Get(path), host_);
 }
 
-// It is signed only once. Whoever says that it was refused may have passed it on.
 absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const std::string& arguments) const {
-  const std::string body = WithUser(arguments);
+  if (port_ == 0 || !CarriesMessages(path)) return Post(path, WithUser(arguments));
+  const Key key = key_.ForSealing();
+  const std::string question = absl::Base64Escape(Seal(key, {}, WithUser(arguments)));
+  absl::StatusOr<std::string> sealed = Post(path, question);
+  if (!sealed.ok()) return sealed;
+  if (std::optional<std::string> answer = Unseal(key, question, *sealed)) return *std::move(answer);
+  return absl::UnavailableError("it may or may not have taken effect: the answer is not sealed with the pair's key");
+}
+
+// It is signed only once. Whoever says that it was refused may have passed it on.
+absl::StatusOr<std::string> AdminClient::Post(const std::string& path, const std::string& body) const {
   const absl::StatusOr<std::string> challenge = Query("/challenge");
   if (!challenge.ok()) return challenge;
   const std::optional<std::string> signature = SignCommand(key_, *challenge, path, body, addressee_);

@@ -24,6 +24,7 @@ class AdminClient {
 
  private:
   httplib::Client Connect(Duration timeout) const;
+  absl::StatusOr<std::string> Post(const std::string& path, const std::string& body) const;
 
   std::string source_;  // the address to call from, or empty for the kernel's choice
   std::string host_;    // or the socket's path

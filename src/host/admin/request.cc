@@ -29,7 +29,6 @@ ScreenedRequest ScreenedRequest::Of(std::string_view received) {
 
   const std::vector<std::string> lines = absl::StrSplit(std::string(received.substr(0, head_size)), "\r\n");
   std::string signature;
-  std::string agent;
   size_t body_size = 0;
   for (const std::string& line : std::span(lines).subspan(1)) {
     const std::pair<std::string, std::string> header = absl::StrSplit(line, absl::MaxSplits(':', 1));
@@ -39,16 +38,14 @@ ScreenedRequest ScreenedRequest::Of(std::string_view received) {
     if (is("Content-Length") && !absl::SimpleAtoi(header.second, &body_size))
       return Refusal("Content-Length is no number");
     if (is(kSignatureHeader)) signature = header.second;
-    if (is("User-Agent") && absl::StrContains(header.second, kAgentOfEarlierCommands))
-      agent = fmt::format("User-Agent: {}\r\n", kAgentOfEarlierCommands);
   }
   if (!IsPlainLine(lines.front()) || !IsPlainLine(signature)) return Refusal("a line is too long, or not plain text");
 
   const size_t body_at = head_size + kEndOfHead.size();
   if (body_size > kMaxRequestSize - std::min(body_at, kMaxRequestSize)) return Refusal("the request is too long");
   if (received.size() < body_at + body_size) return {};
-  return {State::kWhole, fmt::format("{}\r\n{}:{}\r\n{}Content-Length: {}{}{}", lines.front(), kSignatureHeader,
-                                     signature, agent, body_size, kEndOfHead, received.substr(body_at, body_size))};
+  return {State::kWhole, fmt::format("{}\r\n{}:{}\r\nContent-Length: {}{}{}", lines.front(), kSignatureHeader,
+                                     signature, body_size, kEndOfHead, received.substr(body_at, body_size))};
 }
 
 }  // namespace hitless::host

@@ -7,8 +7,6 @@
 namespace hitless::host {
 
 inline constexpr size_t kMaxRequestSize = 64 * kKiB;
-// The commands of 2.0.1 give no name of their own, only that of their HTTP library.
-inline constexpr char kAgentOfEarlierCommands[] = "cpp-httplib/";
 
 // An HTTP request, as far as it has arrived. The library is shown only whole ones, and only the headers that we use:
 // for others it runs regular expressions that recurse once for each character, or builds gigabytes from a few bytes.

@@ -1,5 +1,6 @@
 #include "host/admin/server.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <httplib.h>
 #include <sys/un.h>
@@ -8,6 +9,7 @@
 
 #include "host/admin/callers.h"
 #include "host/admin/request.h"
+#include "host/admin/seal.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/socket.h"
@@ -53,6 +55,17 @@ std::string UserIn(const std::string& body) {
   const auto json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
   const bool is_named = json.contains(kUserField) && json[kUserField].is_string();
   return is_named ? ", as the user " + json[kUserField].dump(-1, ' ', /*ensure_ascii=*/true).substr(0, kLongest) : "";
+}
+
+AdminReply RunSealed(const Key& key, const std::string& question, const auto& run) {
+  std::string sealed;
+  const std::optional<std::string> body =
+      absl::Base64Unescape(question, &sealed) ? Unseal(key, {}, sealed) : std::nullopt;
+  if (!body)
+    return AdminReply::Error(400, "the command is not sealed; upgrade `hitless` here, or run it on the primary");
+  const AdminReply reply = run(*body);
+  if (reply.status != 200) return reply;
+  return {.body = Seal(key, question, reply.body), .content_type = "application/octet-stream"};
 }
 
 absl::StatusOr<FileDescriptor> ListenAt(const std::string& path) {
@@ -103,8 +116,7 @@ AdminServer::~AdminServer() = default;
 
 void AdminServer::AddQuery(const std::string& path, Handler handler) {
   const auto serve = [handler](const httplib::Request& request, httplib::Response& response) {
-    const bool is_earlier = request.get_header_value("User-Agent") == kAgentOfEarlierCommands;
-    Answer(handler({request.params, request.body, is_earlier}), response);
+    Answer(handler({request.params, request.body}), response);
   };
   router_->Get(path, serve);
 }
@@ -112,10 +124,13 @@ void AdminServer::AddQuery(const std::string& path, Handler handler) {
 void AdminServer::AddCommand(const std::string& path, Handler handler) {
   const auto serve = [this, path, handler](const httplib::Request& request, httplib::Response& response) {
     const std::string sender = request.remote_addr.empty() ? "this machine" : request.remote_addr;
-    if (challenger_.Admit(Now(), request.get_header_value(kSignatureHeader), path, request.body)) {
-      log_.Write(Severity::kInfo, "command",
-                 fmt::format("{} was asked for by {}{}.", path, sender, UserIn(request.body)));
-      return Answer(handler({.body = request.body}), response);  // Parameters are not signed.
+    const auto run = [&](const std::string& body) {
+      log_.Write(Severity::kInfo, "command", fmt::format("{} was asked for by {}{}.", path, sender, UserIn(body)));
+      return handler({.body = body});  // Parameters are not signed.
+    };
+    if (const auto key = challenger_.Admit(Now(), request.get_header_value(kSignatureHeader), path, request.body)) {
+      const bool is_sealed = !request.remote_addr.empty() && CarriesMessages(path);
+      return Answer(is_sealed ? RunSealed(key->ForSealing(), request.body, run) : run(request.body), response);
     }
     log_.Write(Severity::kWarning, "command_refused",
                fmt::format("{} from {} was not signed with the pair's key.", path, sender));

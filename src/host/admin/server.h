@@ -15,7 +15,6 @@ class Callers;
 struct AdminRequest {
   std::multimap<std::string, std::string> parameters;
   std::string body;
-  bool is_from_earlier_command = false;  // of version 2.0.1
 };
 
 struct AdminReply {

@@ -38,16 +38,17 @@ class Daemon {
   bool displaced() { return !gateway_.node().stopping(); }
 
   // For other threads: has the loop run `task`, which must be brief, between two turns. Returns nothing if the loop
-  // does not get to it soon, in which case it still may. A node that stands still does not, as its state is stale.
+  // does not get to it soon, in which case it still may. A node that stands still does not, as its state is stale,
+  // and neither does a loop that has ended.
   template <typename Task>
   std::optional<std::invoke_result_t<Task>> OnLoop(Task task) {
-    const auto packaged = std::make_shared<std::packaged_task<std::invoke_result_t<Task>()>>(std::move(task));
-    auto result = packaged->get_future();
-    loop_.Post([this, packaged] {
-      if (!gateway_.stands_still()) (*packaged)();
-    });
-    if (result.wait_for(kLoopTimeout) != std::future_status::ready) return std::nullopt;
-    return result.get();
+    return loop_
+        .Ask(
+            [this, task = std::move(task)]() mutable {
+              return gateway_.stands_still() ? std::nullopt : std::optional<std::invoke_result_t<Task>>(task());
+            },
+            kLoopTimeout)
+        .value_or(std::nullopt);
   }
 
   Log& log() { return log_; }        // for any thread
@@ -60,7 +61,8 @@ class Daemon {
   bool AwaitSecondCopyOfBlocks();
 
   // These are for the loop's thread.
-  void Adopt(const Config& reloaded);  // it may differ only in what IsReloadable
+  void Adopt(const Config& reloaded);                     // it may differ only in what IsReloadable
+  bool HoldsAnythingFor(const std::string& application);  // an association, or an unconsumed event
   void SetMaintenance(std::optional<std::string> reason);
   // Takes what this node's state and `more` say of blocks into the note and the engine. The result is ready once the
   // note has been saved.
@@ -80,6 +82,7 @@ class Daemon {
   void SaveNote(std::function<absl::Status()> write);
   void HeedArbiterNote();
   void KeepBlocks(Instant now);
+  void EndRetiredPools(Instant now);
   bool KeepBackups(Instant now);  // Returns false while it waits for the arbiter.
   void ResumeMaintenance(const std::optional<std::string>& reason);
   void ReportRepairs();
@@ -106,6 +109,7 @@ class Daemon {
   ArbiterNote arbiter_note_ = ReadArbiterNote(config_.state_dir);
   uint64_t reported_repairs_ = 0;
   BlockNote::Sight blocks_seen_;
+  Instant pools_seen_at_ = kLongAgo;
   Instant blocks_seen_at_ = kLongAgo;
   Instant blocks_offered_at_ = kLongAgo;
   std::atomic<bool> offering_blocks_ = false;
@@ -118,7 +122,7 @@ class Daemon {
     for (const Chore& chore : chores) chore();
   }
   Worker<Chore> notes_{"notes", DoAll};
-  Worker<Chore> chores_{"chores", DoAll};  // reloads, and offers of blocks
+  Worker<Chore> chores_{"chores", DoAll};  // reloads, offers of blocks, and the ends of pools
   RoleHook role_hook_{log_};
 };
 

@@ -8,7 +8,6 @@
 #include "host/config/objections.h"
 #include "host/config/parts.h"
 #include "host/config/settings.h"
-#include "log/replica.h"
 
 namespace hitless::host {
 namespace {
@@ -54,21 +53,25 @@ absl::Status CheckKeysKeepThePairTogether(Daemon& daemon, const Config& running,
 absl::Status CheckNewPoolsTakeNothingOver(Daemon& daemon, const Config& running, const Config& loaded) {
   for (const proxy::PoolSettings& pool : loaded.pools) {
     if (std::ranges::count(running.pools, pool.name, &proxy::PoolSettings::name) != 0) continue;
-    const std::optional<bool> is_in_use = daemon.OnLoop([&daemon, name = pool.name] {
-      const log::Replica& copy = *daemon.gateway().node().copies().front();
-      const mailbox::Mailbox* const mailbox = copy.mailboxes.Find(name);
-      if (mailbox && mailbox->size() + mailbox->aside().size() != 0) return true;
-      const auto& table = copy.associations.table();
-      for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
-        if (tcb->application == name) return true;
-      }
-      return false;
-    });
+    const std::optional<bool> is_in_use =
+        daemon.OnLoop([&daemon, name = pool.name] { return daemon.HoldsAnythingFor(name); });
     if (is_in_use == false) continue;
     return absl::FailedPreconditionError(fmt::format(
         "nothing was changed, because the application '{0}' still has messages or associations, which the new pool of "
         "that name would take from it. Give the pool another name",
         pool.name));
+  }
+  return absl::OkStatus();
+}
+
+// Nor can an application go on with a pool's associations, its table and its checkpoint.
+absl::Status CheckApplicationsTakeNoPoolOver(Daemon& daemon, const Config& loaded) {
+  for (const ApplicationConfig& application : loaded.applications) {
+    if (!daemon.pools().Runs(application.name)) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "nothing was changed, because '{}' is the name of a pool that is still at work. Give the application "
+        "another name",
+        application.name));
   }
   return absl::OkStatus();
 }
@@ -108,6 +111,7 @@ absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run) {
 
   if (absl::Status keys = CheckKeysKeepThePairTogether(daemon, *running, *loaded); !keys.ok()) return keys;
   if (absl::Status pools = CheckNewPoolsTakeNothingOver(daemon, *running, *loaded); !pools.ok()) return pools;
+  if (absl::Status pools = CheckApplicationsTakeNoPoolOver(daemon, *loaded); !pools.ok()) return pools;
 
   // What can fail comes first. A socket that was opened for nothing does no harm.
   const auto arbiter = LogInAgain(*loaded, changed);

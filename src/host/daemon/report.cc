@@ -147,7 +147,7 @@ Report Report::Of(Daemon& daemon) {
   return report;
 }
 
-std::string Report::ToJson(bool for_earlier_command) const {
+std::string Report::ToJson() const {
   Json json = {
       {"pair", pair},         {"node", machines.at(Index(side)).name},          {"single", machines.size() == 1},
       {"version", Version()}, {"started_ms", started.time_since_epoch() / 1ms}, {"role", ToString(status.role)}};
@@ -155,10 +155,10 @@ std::string Report::ToJson(bool for_earlier_command) const {
   json.update({
       {"verdict", status.verdict.Word()},
       {"caveats", CaveatsOf(status.verdict)},
-      {"protected", for_earlier_command ? status.is_protected : is_protected()},
+      {"protected", is_protected()},
       {"redundant", status.is_protected},
       {"protected_for_ms", counters.protected_for / 1ms},
-      {"why_unprotected", is_unprotected() || for_earlier_command ? status.why_unprotected : ""},
+      {"why_unprotected", is_unprotected() ? status.why_unprotected : ""},
       {"flaws", status.verdict.in_sync() ? status.verdict.FlawNames() : std::vector<std::string>()},
       {"all_flaws", status.verdict.FlawNames()},
       {"checks", ChecksOf(*this)},

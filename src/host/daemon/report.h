@@ -38,9 +38,7 @@ struct Report {
   static Report Of(Daemon& daemon);
   bool is_protected() const { return status.verdict.standing() == health::Verdict::Standing::kProtected; }
   bool is_unprotected() const { return status.verdict.is_unprotected(); }
-  // The `fleet roll` of 2.0.1 waits for `protected`, by which it means `redundant`. Its other commands read the
-  // caveats.
-  std::string ToJson(bool for_earlier_command = false) const;
+  std::string ToJson() const;
 };
 
 }  // namespace hitless::host

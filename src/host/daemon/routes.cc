@@ -36,8 +36,7 @@ class Routes {
 
   // With `fresh`, it says "protected" only once the arbiter has answered a read that was made for this request.
   AdminReply GetStatus(const Report& report, const AdminRequest& request) {
-    const bool is_earlier = request.is_from_earlier_command;
-    if (!request.parameters.contains("fresh") || report.is_unprotected()) return {.body = report.ToJson(is_earlier)};
+    if (!request.parameters.contains("fresh") || report.is_unprotected()) return {.body = report.ToJson()};
     const auto has_heard = [&daemon = daemon_, since = Now()] {
       return daemon.gateway().node().HasHeardArbiterSince(since);
     };
@@ -45,7 +44,7 @@ class Routes {
          daemon_.OnLoop(has_heard) == false && Now() < give_up;)
       std::this_thread::sleep_for(2ms);
     const std::optional<Report> later = daemon_.OnLoop([&daemon = daemon_] { return Report::Of(daemon); });
-    return later ? AdminReply{.body = later->ToJson(is_earlier)} : Unresponsive();
+    return later ? AdminReply{.body = later->ToJson()} : Unresponsive();
   }
   AdminReply GetHealth(const Report& report, const AdminRequest&) { return RoleIs(report, report.status.role); }
   AdminReply GetPrimary(const Report& report, const AdminRequest&) { return RoleIs(report, node::Role::kPrimary); }

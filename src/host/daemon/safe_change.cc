@@ -10,18 +10,18 @@ namespace {
 constexpr Duration kSafetyTimeout = 5s;
 constexpr Duration kSafetyPoll = 1ms;
 
-// A node that is no longer the primary cannot learn what its successor has.
+// A node that is no longer the primary cannot learn what its successor has, and neither can one that is stopping.
 bool AwaitSafety(Daemon& daemon, node::Node::Receipt receipt) {
-  enum class Progress { kWaiting, kSafe, kDeposed };
+  enum class Progress { kWaiting, kSafe, kUnknown };
   const auto look = [&daemon, receipt] {
     const node::Node& node = daemon.gateway().node();
-    if (node.role() != node::Role::kPrimary) return Progress::kDeposed;
+    if (node.role() != node::Role::kPrimary) return Progress::kUnknown;
     return node.IsSafe(receipt) ? Progress::kSafe : Progress::kWaiting;
   };
   Progress progress = Progress::kWaiting;
   for (const Instant give_up = Now() + kSafetyTimeout; progress == Progress::kWaiting && Now() < give_up;) {
     std::this_thread::sleep_for(kSafetyPoll);
-    progress = daemon.OnLoop(look).value_or(Progress::kWaiting);
+    progress = daemon.OnLoop(look).value_or(Progress::kUnknown);
   }
   return progress == Progress::kSafe;
 }

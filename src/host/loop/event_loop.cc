@@ -70,9 +70,17 @@ bool EventLoop::Dispatch(Duration budget, const std::function<void()>& between) 
 
 void EventLoop::Post(std::function<void()> task) {
   std::unique_lock lock(mutex_);
+  if (drops_tasks_) return;
   tasks_.push_back(std::move(task));
   lock.unlock();
   tasks_watch_->Ring();
+}
+
+void EventLoop::DropTasks() {
+  std::vector<std::function<void()>> dropped;  // They are destroyed outside the lock.
+  const std::lock_guard lock(mutex_);
+  drops_tasks_ = true;
+  dropped.swap(tasks_);
 }
 
 void EventLoop::Call(Watch& watch) {

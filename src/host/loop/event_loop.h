@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -41,6 +42,22 @@ class EventLoop {
 
   // Has the loop's thread run `task` soon, as control.
   void Post(std::function<void()> task);
+  // The same, and waits for the result. Nothing comes if the task is dropped, or has not run within `patience`.
+  template <typename Task>
+  std::optional<std::invoke_result_t<Task>> Ask(Task task, Duration patience) {
+    using Result = std::invoke_result_t<Task>;
+    auto packaged = std::make_shared<std::packaged_task<Result()>>(std::move(task));
+    std::future<Result> result = packaged->get_future();
+    Post([packaged = std::move(packaged)] { (*packaged)(); });
+    if (result.wait_for(patience) != std::future_status::ready) return std::nullopt;
+    try {
+      return std::optional<Result>(std::in_place, result.get());
+    } catch (const std::future_error&) {
+      return std::nullopt;
+    }
+  }
+  // The loop will turn no more. Each task that waits, or is posted later, is destroyed without being run.
+  void DropTasks();
 
  private:
   friend class Watch;
@@ -63,7 +80,8 @@ class EventLoop {
   bool has_news_ = false;
   FileDescriptor alarm_ = NewBell();  // Nobody reads it, since only its edges count.
   Mutex mutex_;
-  std::vector<std::function<void()>> tasks_;  // These three are under that.
+  std::vector<std::function<void()>> tasks_;  // These four are under that.
+  bool drops_tasks_ = false;
   std::vector<Watch*> rung_;
   std::optional<Urgency> sleeps_heeding_;
   std::unique_ptr<Watch> tasks_watch_;

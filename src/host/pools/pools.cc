@@ -50,11 +50,17 @@ absl::Status Pools::Follow(const Config& config) {
   const std::lock_guard changing(changing_);
   for (const proxy::PoolSettings& former : config_.pools) {
     const std::shared_ptr<PoolThread> thread = Find(former.name);
-    if (thread && std::ranges::count(config.pools, former.name, &proxy::PoolSettings::name) == 0)
-      thread->Reconfigure({.name = former.name});
+    if (!thread || std::ranges::count(config.pools, former.name, &proxy::PoolSettings::name) != 0) continue;
+    thread->Reconfigure({.name = former.name});
+    const std::lock_guard lock(mutex_);
+    retired_.insert(former.name);
   }
   const bool has_same_key_file = std::exchange(config_, config).key_file == config.key_file;
   for (const proxy::PoolSettings& pool : config.pools) {
+    {
+      const std::lock_guard lock(mutex_);
+      retired_.erase(pool.name);
+    }
     if (const std::shared_ptr<PoolThread> thread = Find(pool.name); thread && has_same_key_file) {
       thread->Reconfigure(pool);
       continue;
@@ -67,6 +73,18 @@ absl::Status Pools::Follow(const Config& config) {
     threads_[pool.name].swap(thread);
   }
   return absl::OkStatus();
+}
+
+void Pools::End(const std::string& name) {
+  const std::lock_guard changing(changing_);
+  const std::shared_ptr<PoolThread> thread = Find(name);  // It is joined outside the next lock.
+  const std::lock_guard lock(mutex_);
+  if (retired_.erase(name) != 0) threads_.erase(name);
+}
+
+std::set<std::string> Pools::retired() const {
+  const std::lock_guard lock(mutex_);
+  return retired_;
 }
 
 AdminReply Pools::Execute(const AdminRequest& request) try {

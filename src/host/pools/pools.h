@@ -1,24 +1,29 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "host/admin/server.h"
 #include "host/pools/pool_thread.h"
 
 namespace hitless::host {
 
-// The proxies of a gateway's pools. Any thread may call it, but only the last two calls are brief enough for the loop.
+// The proxies of a gateway's pools. Any thread may call it, but only the last four calls are brief enough for the loop.
 class Pools {
  public:
   explicit Pools(EventLog& log) : log_(log) {}
 
-  // Starts or changes each. One that the file no longer has goes on without backends, and so closes its peers.
+  // Starts or changes each. One that the file no longer has is *retired*: it goes on without backends, and so closes
+  // its peers.
   absl::Status Follow(const Config& config);
+  void End(const std::string& name);  // if it is still retired
   // The body is {"pool": NAME, "verb": VERB, "backend": NAME}, and for `add` also "address" and "weight".
   AdminReply Execute(const AdminRequest& request);
 
   void SetBesidePrimary(bool is_beside_primary);
   std::vector<PoolReport> reports() const;
+  bool Runs(const std::string& name) const { return Find(name) != nullptr; }
+  std::set<std::string> retired() const;
 
  private:
   std::shared_ptr<PoolThread> Find(const std::string& name) const;
@@ -26,7 +31,8 @@ class Pools {
   EventLog& log_;
   std::mutex changing_;  // for the next one
   Config config_;
-  mutable std::mutex mutex_;  // for the next two
+  mutable std::mutex mutex_;  // for the next three
+  std::set<std::string> retired_;
   std::map<std::string, std::shared_ptr<PoolThread>> threads_;
   bool is_beside_primary_ = false;
 };

@@ -35,8 +35,9 @@ struct Backend {
   size_t owed_bytes = 0;     // of its peers, in the table
   HealthCheck check;
   DialPace pace;
-  Instant died_at = kLongAgo;  // It was silent for too long, so every association that is older is given up.
-  bool is_given_up = false;    // since then
+  Instant died_at = kLongAgo;    // It was silent for too long, so every association that is older is given up.
+  bool is_given_up = false;      // since then
+  Instant forgot_at = kLongAgo;  // an association. It may have restarted, and so forgotten every older one.
   Instant shook_hands_at = kLongAgo;
   Instant took_peer_at = kLongAgo;        // by such a handshake
   Association last_refused = 0;           // peer
@@ -79,7 +80,7 @@ class Backends {
   // Of a peer's leg.
   void OnLegUp(Backend& backend);
   void OnFailedDial(Backend& backend, client::Answer answer);
-  void OnLegEndedBy(Backend& backend);
+  void OnLegEndedBy(Backend& backend, const client::Down& down, Instant opened_at);
 
   Instant Step(Random& random);
   // It calls `give` with each backend, and the peer whose turn to dial that has come.
@@ -97,6 +98,7 @@ class Backends {
   void SetMeetingPlace(Backend* backend);
   void OnFinding(Backend& backend, HealthCheck::Finding finding);
   Instant RefusalsCountFrom(Backend& backend) const;
+  void NoteForgotten(Backend& backend, Instant opened_at);
   void SetHealth(Backend& backend, Health health);
   void Save(Backend& backend);
 

@@ -62,7 +62,7 @@ bool Backends::Watches(Association association) const {
 
 bool Backends::OnUp(const client::Up& up) {
   for (auto& [id, backend] : backends_) {
-    backend.pace.OnUp(up.context);
+    backend.pace.OnUp(now_, up.context);
     if (!backend.check.Awaits(up.context)) continue;
     if (const Association spent = backend.check.OnUp(now_, up.association)) spent_checks_.push_back(spent);
     OnFinding(backend, HealthCheck::Finding::kListens);
@@ -84,10 +84,18 @@ bool Backends::OnAnswered(const client::Answered& answered) {
 bool Backends::OnDown(const client::Down& down) {
   for (auto& [id, backend] : backends_) {
     if (backend.check.association() != down.association) continue;
+    if (WasForgotten(down.reason, down.abort_cause)) NoteForgotten(backend, /*opened_at=*/kLongAgo);
     OnFinding(backend, backend.check.OnDown(now_, down));
     return true;
   }
   return false;
+}
+
+// One restart shows on every older association, and is news only once.
+void Backends::NoteForgotten(Backend& backend, Instant opened_at) {
+  if (opened_at < backend.forgot_at && now_ < backend.forgot_at + settings_.dead_after) return;
+  backend.forgot_at = now_;
+  has_news_ = true;
 }
 
 void Backends::OnLegUp(Backend& backend) {
@@ -103,7 +111,8 @@ void Backends::OnFailedDial(Backend& backend, client::Answer answer) {
 }
 
 // A backend that keeps no check shows its death in no other way, if it is back at once.
-void Backends::OnLegEndedBy(Backend& backend) {
+void Backends::OnLegEndedBy(Backend& backend, const client::Down& down, Instant opened_at) {
+  if (WasForgotten(down.reason, down.abort_cause)) NoteForgotten(backend, opened_at);
   if (backend.check.association() != 0) return;
   readers_.OnDeathOf(backend.id());
   if (backend.record.health == Health::kHealthy) backend.check.Confirm(now_);

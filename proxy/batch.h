@@ -7,7 +7,15 @@ namespace hitless::proxy {
 using client::Association;
 
 // What an entry of the application's table is. It is the first byte of the key, and the values are stored.
-enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed, kReader };
+enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed, kReader, kParked };
+
+// The key of an entry that is one of several of a peer.
+struct EntryName {
+  Association peer = 0;
+  uint64_t number = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.peer, self.number); }
+};
 
 // The next commit, and the requests that follow it.
 //
@@ -22,11 +30,12 @@ class Batch {
   };
 
   Batch(client::Core& core, Random& random);
+  virtual ~Batch() = default;
 
   // One more message, and a few entries, still fit a batch that is not full.
   bool is_full() const;
   // After false, the core gives a Writable event.
-  bool HasRoom(Association association) { return core_.HasRoom(association); }
+  virtual bool HasRoom(Association association) { return core_.HasRoom(association); }
 
   void Send(Association to, client::Message message, uint64_t context);
   void Consume(Association association, uint64_t through) { progress_.push_back({association, through}); }
@@ -51,6 +60,7 @@ class Batch {
   client::Result Commit();
   bool is_empty() const;
   const auto& sends() const { return sends_; }
+  const client::Entries& changes() const { return changes_; }
   const auto& requests() const { return requests_; }
   client::Ticket last_commit() const { return last_commit_; }
   client::Status Inspect(Association association, mailbox::frame::Inspected& answer) {

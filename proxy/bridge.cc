@@ -90,12 +90,12 @@ void Bridge::OnEvent(Association leg_id, client::Event event) {
     }
     if (&leg == &peer_) NoteArrival(*message);
     if (&leg == &backend_) placement_.backend()->check.heard_at = shared_.now;
-  } else if (event.As<client::Down>()) {
+  } else if (const auto* const down = event.As<client::Down>()) {
     leg.ended_at = shared_.now;
     if (&leg == &backend_) {
       succession_.SetMoving(true);
       CountAtBackend();
-      if (leg.closed_by == Ending::kNone) shared_.backends.OnLegEndedBy(*placement_.backend());
+      if (leg.closed_by == Ending::kNone) shared_.backends.OnLegEndedBy(*placement_.backend(), *down, leg.opened_at);
     }
   }
   leg.waiting.push_back(std::move(event));
@@ -111,6 +111,7 @@ void Bridge::NoteArrival(const client::Message& message) {
 
 Instant Bridge::Step(bool has_port) {
   wake_at_ = kNever;
+  if (!parked_.empty()) GiveParked();
   Drain(backend_, &Bridge::FromBackend);
   if (backend_.consumed != 0) shared_.batch.Consume(backend_.id, std::exchange(backend_.consumed, 0));
   if (backend_.is_finished() && HasSettled()) OnBackendGone();
@@ -166,7 +167,9 @@ Bridge::Flow Bridge::FromPeer(client::Message& message) {
   if (ending_ != Ending::kNone) return List(message, NameOf(message.name.tsn), Reason::kUnread);
   if (!succession_.IsInTheWay(message)) {
     if (!is_ready() || has_owed_to_give() || succession_.HoldsBack(message)) return Flow::kWaits;
-    if (!shared_.batch.HasRoom(backend_.id) || Lacks(HasRoomToKeep())) return Flow::kWaits;
+    if (!shared_.batch.HasRoom(backend_.id) ||
+        Lacks(HasRoomInTable() && shared_.copies.HasRoomFor(placement_.backend_id)))
+      return Flow::kWaits;
   }
   switch (succession_.Admit(message)) {
     case Succession::Admission::kPasses:
@@ -184,9 +187,8 @@ Bridge::Flow Bridge::FromPeer(client::Message& message) {
   return Flow::kUpkeep;
 }
 
-bool Bridge::HasRoomToKeep() const {
-  return shared_.budget.HasRoomFor(placement_.backend()->owed_bytes, shared_.backends.size()) &&
-         shared_.copies.HasRoomFor(placement_.backend_id);
+bool Bridge::HasRoomInTable() const {
+  return shared_.budget.HasRoomFor(placement_.backend()->owed_bytes, shared_.backends.size());
 }
 
 // `times` says how many backends may have had it before.
@@ -243,7 +245,8 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
   // The backend with which the peer belongs will open a session of its own.
   const bool is_false_start = !is_used_ && placement_.is_misplaced();
   const bool reaches_peer = peer_.is_up() && ending_ == Ending::kNone && !is_false_start;
-  if (reaches_peer ? !shared_.batch.HasRoom(peer_.id) : Lacks(shared_.listing.has_room())) return Flow::kWaits;
+  const bool is_behind = reaches_peer && !HasRoomToPeer();
+  if (reaches_peer ? is_behind && !MayPark(message) : Lacks(shared_.listing.has_room())) return Flow::kWaits;
   const bool is_left = leaving_ != Leaving::kNo || placement_.backend()->sheds_peers();
   if (!succession_.OnWritten(message, is_left)) return Flow::kUpkeep;
   if (!owed_.empty()) owed_.OnReceipt(Contract{}.KeyOfWrite(succession_.ProtocolOf(message), 0, message.payload));
@@ -251,8 +254,32 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
   if (!reaches_peer) return List(message, proxy::NameOf(name), Reason::kUnsent);
   succession_.OnSendingToPeer(message);
   ++shared_.counters.to_peers;
+  if (is_behind) {
+    parked_.Push(peer_.id, std::move(message));
+    return Flow::kOwed;
+  }
   ToPeer(std::move(message), name.tsn);
   return Flow::kForwarded;
+}
+
+// A radio node's Reset must follow all that its former core has sent, so its move would gain nothing.
+bool Bridge::MayPark(const client::Message& message) {
+  return succession_.is_moving() && !WhyNoMove() && !exec::IsRan(succession_.ProtocolOf(message)) &&
+         !Lacks(HasRoomInTable());
+}
+
+void Bridge::GiveParked() {
+  while (!parked_.empty()) {
+    if (shared_.batch.is_full()) return WakeAt(shared_.now);
+    if (peer_.is_up() ? !shared_.batch.HasRoom(peer_.id) : Lacks(shared_.listing.has_room())) return;
+    client::Message message = parked_.Pop();
+    const client::MessageName name = message.name;
+    if (peer_.is_up()) {
+      ToPeer(std::move(message), name.tsn);
+    } else {
+      List(message, proxy::NameOf(name), Reason::kUnsent);
+    }
+  }
 }
 
 void Bridge::ToPeer(client::Message message, uint64_t tsn) {
@@ -289,7 +316,7 @@ Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
   // One that has lost its stream could be overtaken on the next backend.
   if (!is_unsent || is_about_ue || backend_.merges_streams)
     return List(message, NameOf(tsn), is_unsent ? Reason::kUnread : Reason::kInDoubt);
-  if (Lacks(shared_.budget.HasRoomFor(placement_.backend()->owed_bytes, shared_.backends.size()))) return Flow::kWaits;
+  if (Lacks(HasRoomInTable())) return Flow::kWaits;
   message.name.tsn = tsn;
   owed_.Put({.peer = peer_.id, .message = std::move(message), .leg = backend_.id, .since = shared_.clock.second()});
   if (reader_) shared_.readers.NoteNeverSent(backend_.id, tsn);

@@ -3,6 +3,7 @@
 #include "proxy/copies.h"
 #include "proxy/listing.h"
 #include "proxy/owed.h"
+#include "proxy/parked.h"
 #include "proxy/placement.h"
 #include "proxy/succession.h"
 
@@ -38,16 +39,32 @@ class Bridge final : private Succession::Ends {
     Succession::Shared& successions;
   };
 
+  // How its entry in the table begins.
+  struct Heading {
+    Caller caller;
+    uint16_t source_port = 0;
+    uint64_t tags = 0;
+    uint16_t peer_streams = 0;
+    Association peer = 0;
+
+    static void Fields(auto& self, auto&& visit) {
+      visit(self.caller, self.source_port, self.tags, self.peer_streams, self.peer);
+    }
+  };
+
   Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port);
   explicit Bridge(Shared& shared)  // to be loaded
       : shared_(shared),
         placement_(shared.placements),
         succession_(shared.successions, *this),
-        owed_(shared.batch, shared.budget) {}
+        owed_(shared.batch, shared.budget),
+        parked_(shared.batch, shared.budget) {}
   Bridge(const Bridge&) = delete;
   bool Load(ByteView stored);
   void OnLoaded();  // once its entry has proved to be one
   void LoadOwed(Owed::Item item);
+  void LoadParked(Parked::Item item) { parked_.Load(std::move(item)); }
+  void NoteOrigin(const IpAddress& origin) { caller_.origin = origin; }
 
   void OnEvent(Association leg, client::Event event);
   // Returns false unless that is the leg which it wants.
@@ -65,7 +82,9 @@ class Bridge final : private Succession::Ends {
   Association backend_leg() const { return backend_.id; }
   uint16_t source_port() const { return source_port_; }
   size_t open_requests() const { return owed_.size(); }
-  bool is_held_up() const { return !peer_.waiting.empty() || !backend_.waiting.empty() || has_owed_to_give(); }
+  bool is_held_up() const {
+    return !peer_.waiting.empty() || !backend_.waiting.empty() || has_owed_to_give() || !parked_.empty();
+  }
   bool is_over() const;
 
  private:
@@ -110,7 +129,7 @@ class Bridge final : private Succession::Ends {
   static void Fields(auto& self, auto&& visit) {
     visit(self.caller_, self.source_port_, self.tags_, self.peer_streams_, self.peer_, self.backend_,
           self.placement_.backend_id, self.leaving_, self.ending_, self.is_used_, self.moves_, self.succession_,
-          Appended(self.moved_in_), Appended(self.placement_.follows_others));
+          Appended(self.moved_in_), Appended(self.placement_.follows_others), Appended(self.caller_.origin));
   }
   void Save();
   bool IsPast(Second second);  // by the clock. If not, it wakes about then.
@@ -124,7 +143,7 @@ class Bridge final : private Succession::Ends {
   const std::deque<client::Event>& waiting_from_peer() const override { return peer_.waiting; }
   std::pair<uint16_t, uint16_t> ports() const override;
   bool HasRoomToBackend() override { return shared_.batch.HasRoom(backend_.id); }
-  bool HasRoomToPeer() override { return shared_.batch.HasRoom(peer_.id); }
+  bool HasRoomToPeer() override { return parked_.empty() && shared_.batch.HasRoom(peer_.id); }
   void SendOwnToBackend(exec::Letter letter) override;
   void SendOwnToPeer(exec::Letter letter) override;
   void GiveUp(std::string_view why) override;
@@ -139,9 +158,11 @@ class Bridge final : private Succession::Ends {
   void ToPeer(client::Message message, uint64_t tsn);
   void NoteArrival(const client::Message& message);
   void KeepCopy(const client::Message& message);
-  bool HasRoomToKeep() const;
+  bool HasRoomInTable() const;
   void SendToBackend(client::Message message, uint64_t context);
   Flow List(client::Message& message, std::string name, Reason reason);
+  bool MayPark(const client::Message& message);
+  void GiveParked();
   void GiveOwed();
   void ExpireOwed();
   bool has_owed_to_give() const { return !owed_.empty() && owed_from_.has_value(); }
@@ -184,12 +205,14 @@ class Bridge final : private Succession::Ends {
   Succession succession_;
   Second moved_in_ = 0;  // when its present leg came up, if it has moves
   Owed owed_;
+  Parked parked_;
 
   std::string address_text_;
   bool is_changed_ = false;
   bool knows_protocol_ = false;
   Readers::Reader* reader_ = nullptr;  // of the leg to the backend, if that has copies
   uint64_t barrier_ = 0;               // behind the end of that leg
+  Instant probed_at_ = kLongAgo;
   std::optional<Instant> closing_since_;
   std::optional<Instant> leaving_since_;
   std::optional<Instant> hurried_at_;

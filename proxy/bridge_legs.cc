@@ -18,7 +18,9 @@ constexpr Second kMoveHasHeldAfter = 10;
 
 }  // namespace
 
-void Bridge::CountAtBackend() { placement_.Count(backend_.is_up() && leaving_ == Leaving::kNo, owed_.bytes()); }
+void Bridge::CountAtBackend() {
+  placement_.Count(backend_.is_up() && leaving_ == Leaving::kNo, owed_.bytes() + parked_.bytes());
+}
 
 void Bridge::SeekBackend() {
   if (ending_ != exec::Ending::kNone) return placement_.Clear();
@@ -59,8 +61,15 @@ void Bridge::WatchBackend() {
   }
   if (backend.died_at > backend_.opened_at) Leave(Leaving::kDead);
   if ((backend.sheds_peers() || placement_.is_misplaced()) && ending_ == exec::Ending::kNone) Leave(Leaving::kAsked);
-  if (leaving_ == Leaving::kNo) return;
+  if (leaving_ == Leaving::kNo) {
+    if (is_ready() && backend.forgot_at > std::max(backend_.opened_at, probed_at_)) {
+      probed_at_ = shared_.now;
+      succession_.Probe();
+    }
+    return;
+  }
   succession_.SetMoving(true);
+  if (!backend_.waiting.empty() && !leaving_since_) WakeAt(shared_.now);  // Those may be parked now.
   leaving_since_ = leaving_since_.value_or(shared_.now);
   if (leaving_ == Leaving::kDead || IsPast(*leaving_since_ + kLastAnswersWithin + shared_.settings.dead_after)) {
     Close(backend_, exec::Ending::kAbort);
@@ -96,9 +105,8 @@ void Bridge::OnBackendGone() {
   if (leaving_ != Leaving::kAsked) ++moves_;
   const char* const objection = WhyNoMove();
   const bool is_over = ending_ != exec::Ending::kNone || objection;
-  // An application's abort has a cause (RFC 9260, 9.1). One without is from a stack that has forgotten the association.
   const bool is_close = leaving_ == Leaving::kNo &&
-                        (reason == kShutdown || (reason == kPeerAborted && abort_cause != 0)) &&
+                        (reason == kShutdown || (reason == kPeerAborted && !WasForgotten(reason, abort_cause))) &&
                         placement_.backend()->check.lost_at() + kSameDeathWithin < *backend_.ended_at;
   // A program's own abort discards what it has not read. One that we leave may hang, or be stopped next.
   if (reader_) EndReader(is_over && leaving_ == Leaving::kNo && (reason == kShutdown || reason == kApplicationAborted));
@@ -172,7 +180,7 @@ void Bridge::CloseLegs() {
   if (ending_ == Ending::kNone) return;
   succession_.SetMoving(false);
   for (Leg* const leg : {&peer_, &backend_}) {
-    if (!leg->is_up() || leg->closed_by >= ending_) continue;
+    if (!leg->is_up() || leg->closed_by >= ending_ || (leg == &peer_ && !parked_.empty())) continue;
     if (is_late || MayClose(*leg)) Close(*leg, ending_);
   }
 }
@@ -207,6 +215,6 @@ void Bridge::Close(Leg& leg, exec::Ending ending) {
   shared_.batch.Close(leg.id, ending == exec::Ending::kAbort);
 }
 
-bool Bridge::is_over() const { return has_no_backend() && peer_.is_finished() && owed_.empty(); }
+bool Bridge::is_over() const { return has_no_backend() && peer_.is_finished() && owed_.empty() && parked_.empty(); }
 
 }  // namespace hitless::proxy

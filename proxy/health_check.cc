@@ -38,6 +38,7 @@ Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration 
   constexpr uint32_t kPorts = UINT16_MAX + 1 - PoolSettings::kFirstCheckPort;
   context_ = random.Next() | 1;
   dialled_at_ = now;
+  is_overtaken_ = false;
   wanted_at_ = routine_at_ = kNever;
   batch.Order({.kind = sctp::Order::Kind::kConnect,
                .context = context_,
@@ -60,7 +61,8 @@ HealthCheck::Finding HealthCheck::OnAnswered(Instant now, client::Answer answer)
   context_ = 0;
   wanted_at_ = std::max(now, dialled_at_ + kBetweenHandshakes);
   if (answer == kRefused || answer == kNotPermitted) return Finding::kRefused;
-  return answer == kUnreachable ? Finding::kSilent : Finding::kNothing;  // Any other cause is our own.
+  // A backend that has restarted ignores the cookie of its predecessor. Any other answer has a cause of our own.
+  return answer == kUnreachable && !is_overtaken_ ? Finding::kSilent : Finding::kNothing;
 }
 
 HealthCheck::Finding HealthCheck::OnDown(Instant now, const client::Down& down) {

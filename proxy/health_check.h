@@ -33,6 +33,7 @@ class HealthCheck {
   // A peer's handshake has succeeded, which shows as much as a further one of its own would.
   void OnOthersHandshake() {
     if (association_ != 0) wanted_at_ = kNever;
+    is_overtaken_ = true;
   }
 
   bool Awaits(uint64_t context) const { return context != 0 && context == context_; }
@@ -45,14 +46,21 @@ class HealthCheck {
 
  private:
   Association association_ = 0;
-  uint64_t context_ = 0;    // of the handshake that is under way
-  bool was_brief_ = false;  // its last association
+  uint64_t context_ = 0;       // of the handshake that is under way
+  bool was_brief_ = false;     // its last association
+  bool is_overtaken_ = false;  // that handshake, by a peer's
   Instant dialled_at_ = kLongAgo;
   Instant opened_at_ = kLongAgo;
   Instant wanted_at_ = kLongAgo;
   Instant routine_at_ = kNever;  // for a backend that keeps no association, unless its messages show that it lives
   Instant lost_at_ = kLongAgo;
 };
+
+// An application's abort has a cause (RFC 9260, 9.1). One without is from a stack that has forgotten the association.
+inline bool WasForgotten(client::CloseReason reason, uint16_t abort_cause) {
+  return reason == client::CloseReason::kPeerRestarted ||
+         (reason == client::CloseReason::kPeerAborted && abort_cause == 0);
+}
 
 // Timers with which a handshake, or an idle association, fails after about that long a silence.
 sctp::Tuning TuningOfCheck(Duration dead_after);

@@ -11,7 +11,7 @@ void Owed::Load(Item item) {
 }
 
 void Owed::Put(Item item) {
-  batch_.Put(Kind::kOwed, Name{item.peer, item.message.name.tsn}, item);
+  batch_.Put(Kind::kOwed, item.name(), item);
   Load(std::move(item));
 }
 
@@ -20,7 +20,7 @@ Owed::Item Owed::Take(uint64_t tsn) {
   by_key_.erase({item.key, tsn});
   budget_.Give(item.message.payload.size());
   bytes_ -= item.message.payload.size() + TableBudget::kOverhead;
-  batch_.Delete(Kind::kOwed, Name{item.peer, tsn});
+  batch_.Delete(Kind::kOwed, item.name());
   return item;
 }
 

@@ -21,18 +21,12 @@ class Owed {
     bool may_repeat = false;
     std::optional<Second> since;  // Version 3.0.0 has not stored it.
 
+    auto name() const { return EntryName{peer, message.name.tsn}; }
     static void Fields(auto& self, auto&& visit) {
       auto& message = self.message;
       visit(self.peer, message.name.tsn, message.payload, message.stream, message.payload_protocol, message.unordered,
             self.key, self.leg, self.times, self.may_repeat, Appended(self.since));
     }
-  };
-
-  struct Name {
-    Association peer = 0;
-    uint64_t tsn = 0;
-
-    static void Fields(auto& self, auto&& visit) { visit(self.peer, self.tsn); }
   };
 
   Owed(Batch& batch, TableBudget& budget) : batch_(batch), budget_(budget) {}

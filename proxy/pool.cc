@@ -1,28 +1,10 @@
 #include "proxy/pool.h"
 
+#include "proxy/table.h"
+
 namespace hitless::proxy {
 
 namespace {
-
-// An application may have had this mailbox before. Its entries are left as they are, and cannot pass for ours, whose
-// key is also in the value.
-bool HasKey(const client::Entry& entry, Kind kind, const auto& key) {
-  Bytes expected;
-  Encoder{expected}(kind, key);
-  return std::ranges::equal(entry.key, expected);
-}
-
-bool MayBeOfKind(const client::Entry& entry, Kind kind) {
-  return entry.association == 0 && entry.value && !entry.key.empty() && entry.key.front() == static_cast<uint8_t>(kind);
-}
-
-template <typename Value>
-void ForEach(const client::Entries& table, Kind kind, const auto& key_of, const auto& take) {
-  for (const client::Entry& entry : table) {
-    if (!MayBeOfKind(entry, kind)) continue;
-    if (Value value; DecodeFields(*entry.value, value) && HasKey(entry, kind, key_of(value))) take(std::move(value));
-  }
-}
 
 const std::string& IdOf(Backend::Record& record) {
   if (record.id.empty()) record.id = record.settings.name;
@@ -54,6 +36,8 @@ Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, clie
   Load(resumed.table);
   backends_.Reconfigure();
   for (const client::Up& up : resumed.associations) {
+    if (const auto slot = slots_.find(up.association); slot != slots_.end())
+      slot->second.bridge->NoteOrigin(*Caller::Of(up).origin);
     if (legs_.contains(up.association)) continue;
     strays_.OnUp(up);
     if (!backends_.Watches(up.association)) strays_.CloseLater(up.association);
@@ -74,9 +58,12 @@ void Pool::Load(const client::Entries& table) {
     bridge->OnLoaded();
     Enter(std::move(bridge));
   }
-  const auto name_of = [](const Owed::Item& item) { return Owed::Name{item.peer, item.message.name.tsn}; };
-  ForEach<Owed::Item>(table, Kind::kOwed, name_of, [&](Owed::Item item) {
+  ForEach<Owed::Item>(table, Kind::kOwed, std::mem_fn(&Owed::Item::name), [&](Owed::Item item) {
     if (const auto slot = slots_.find(item.peer); slot != slots_.end()) slot->second.bridge->LoadOwed(std::move(item));
+  });
+  ForEach<Parked::Item>(table, Kind::kParked, std::mem_fn(&Parked::Item::name), [&](Parked::Item item) {
+    if (const auto slot = slots_.find(item.peer); slot != slots_.end())
+      slot->second.bridge->LoadParked(std::move(item));
   });
   ForEach<mailbox::AsideItem>(table, Kind::kListed, std::mem_fn(&mailbox::AsideItem::name),
                               std::bind_front(&Listing::Load, &listing_));
@@ -166,7 +153,7 @@ void Pool::OnEvent(client::Event& event) {
 
 void Pool::OnPeer(const client::Up& up) {
   const Caller caller = Caller::Of(up);
-  if (const auto port = source_ports_.Assign(caller, IpAddress::Parse(up.peer_addresses.front()).value())) {
+  if (const auto port = source_ports_.Assign(caller)) {
     Enter(std::make_unique<Bridge>(shared_, up, caller, *port));
     return;
   }

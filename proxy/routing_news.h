@@ -21,4 +21,10 @@ inline std::optional<Bytes> AuditOf(ByteView news) {
   return audit;
 }
 
+// The BEAT with which the proxy asks whether a backend still has a leg, and its answer (RFC 4666, 3.5.5).
+inline Bytes ProbeMessage(bool is_answer) {
+  return {1,   0,   3,  is_answer ? uint8_t{6} : uint8_t{3}, 0, 0, 0, 20, 0, 9, 0, 12, 'h', 'i', 't', 'l', 'e',
+          's', 's', '?'};
+}
+
 }  // namespace hitless::proxy

@@ -11,8 +11,13 @@ constexpr size_t kMostIdlePorts = 16384;     // A successor loads them all befor
 Caller Caller::Of(const client::Up& up) {
   Caller caller{.port = up.peer_port, .local_port = up.local_port};
   for (const std::string& text : up.peer_addresses) caller.addresses.push_back(IpAddress::Parse(text).value());
+  if (!caller.addresses.empty()) caller.origin = caller.addresses.front();
   std::ranges::sort(caller.addresses);
   return caller;
+}
+
+std::string Caller::address() const {
+  return origin ? origin->ToString() : addresses.empty() ? "" : addresses.front().ToString();
 }
 
 void SourcePorts::Load(const Entry& entry) {
@@ -37,13 +42,13 @@ bool SourcePorts::IsUsable(uint16_t port) const {
 
 // A peer may come back with other addresses. Two hosts may list one private address, so it is not enough that the
 // lists overlap.
-bool SourcePorts::MayTakeOwn(const Caller& caller, const IpAddress& from) const {
+bool SourcePorts::MayTakeOwn(const Caller& caller) const {
   if (!IsUsable(caller.port)) return false;
   const auto found = slots_.find(caller.port);
   if (found == slots_.end()) return true;
   const Caller& holder = found->second.entry.caller;
-  const bool is_same_host =
-      std::ranges::binary_search(holder.addresses, from) || std::ranges::includes(caller.addresses, holder.addresses);
+  const bool is_same_host = std::ranges::binary_search(holder.addresses, *caller.origin) ||
+                            std::ranges::includes(caller.addresses, holder.addresses);
   return found->second.idle_since != 0 && holder.port == caller.port && holder.local_port == caller.local_port &&
          is_same_host;
 }
@@ -69,7 +74,7 @@ std::optional<uint16_t> SourcePorts::FindFree(const Caller& caller) const {
   return std::nullopt;
 }
 
-std::optional<uint16_t> SourcePorts::Assign(const Caller& caller, const IpAddress& from) {
+std::optional<uint16_t> SourcePorts::Assign(const Caller& caller) {
   std::string backend = FormerBackendOf(caller);
   std::optional<uint16_t> port;
   if (const auto same = by_caller_.find(caller); same != by_caller_.end()) {
@@ -77,7 +82,7 @@ std::optional<uint16_t> SourcePorts::Assign(const Caller& caller, const IpAddres
     if (slots_.at(*port).idle_since == 0) return port;
     Forget(*port);
   }
-  if (MayTakeOwn(caller, from)) {
+  if (MayTakeOwn(caller)) {
     port = caller.port;
     if (const Entry* const former = Find(*port)) {
       backend = former->backend;

@@ -13,10 +13,13 @@ struct Caller {
   std::vector<IpAddress> addresses;  // sorted, since a handshake may come from any
   uint16_t port = 0;
   uint16_t local_port = 0;
+  // The address that the handshake has used. The others are only the peer's word. It is no part of the peer's identity.
+  std::optional<IpAddress> origin;
 
   static Caller Of(const client::Up& up);
-  std::string address() const { return addresses.empty() ? "" : addresses.front().ToString(); }
-  friend auto operator<=>(const Caller&, const Caller&) = default;
+  std::string address() const;
+  auto identity() const { return std::tie(addresses, port, local_port); }
+  friend bool operator<(const Caller& one, const Caller& other) { return one.identity() < other.identity(); }
   static void Fields(auto& self, auto&& visit) { visit(self.addresses, self.port, self.local_port); }
 };
 
@@ -31,14 +34,16 @@ class SourcePorts {
     Caller caller;
     std::string backend;
 
-    static void Fields(auto& self, auto&& visit) { visit(self.port, self.caller, self.backend); }
+    static void Fields(auto& self, auto&& visit) {
+      visit(self.port, self.caller, self.backend, Appended(self.caller.origin));
+    }
   };
 
   SourcePorts(const PoolSettings& settings, Batch& batch) : settings_(settings), batch_(batch) {}
 
   void Load(const Entry& entry);
-  // It is in use until it is released. Returns nothing if every port is. The handshake has come `from` that address.
-  std::optional<uint16_t> Assign(const Caller& caller, const IpAddress& from);
+  // It is in use until it is released. Returns nothing if every port is.
+  std::optional<uint16_t> Assign(const Caller& caller);
   void Hold(uint16_t port);
   void Release(uint16_t port);
   // Another application has it.
@@ -55,7 +60,7 @@ class SourcePorts {
     uint64_t idle_since = 0;  // zero while it is in use
   };
 
-  bool MayTakeOwn(const Caller& caller, const IpAddress& from) const;
+  bool MayTakeOwn(const Caller& caller) const;
   std::string FormerBackendOf(const Caller& caller) const;
   std::optional<uint16_t> FindFree(const Caller& caller) const;
   void Enter(const Entry& entry);

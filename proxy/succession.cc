@@ -10,6 +10,7 @@ using exec::Party;
 constexpr Duration kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 constexpr size_t kLargestReset = 256 * kKiB;
+const Bytes kProbeAnswer = ProbeMessage(/*is_answer=*/true);
 
 }  // namespace
 
@@ -63,6 +64,9 @@ bool Succession::IsInTheWay(const client::Message& message) const {
 }
 
 bool Succession::HoldsBack(const client::Message& message) const {
+  // A new ASP could be granted a routing context that one which is being moved has yet to claim again.
+  if (!shared_.moving.empty() && transcript_.steps().empty() && ProtocolOf(message) == exec::Protocol::kM3ua)
+    return !ends_.IsPast(shared_.progressed_at + 2 * shared_.settings.dead_after);
   if (!reset_ || !reset_->IsUndecided(message.payload, message.name.tsn)) return false;
   return ends_.has_peer() && ends_.waiting_from_peer().size() <= exec::Reset::kMostWaiting;
 }
@@ -83,6 +87,10 @@ Succession::Admission Succession::Admit(client::Message& message) {
 }
 
 bool Succession::OnWritten(client::Message& message, bool is_backend_left) {
+  if (message.payload == kProbeAnswer) {
+    EndProbe();
+    return false;
+  }
   if (hides_restart_) exec::SetWatchdogsOriginState(message.payload, transcript_.origin_state());
   if (replay_) {
     using enum exec::Replay::Treatment;
@@ -151,6 +159,7 @@ bool Succession::EndsWithAssociation(const client::Message& message, bool is_for
 }
 
 void Succession::SetMoving(bool is_moving) {
+  if (is_moving && shared_.moving.empty()) shared_.progressed_at = shared_.now;
   if (is_moving && shared_.moving.insert(this).second) shared_.order.Add(*this, transcript_);
   if (is_moving || shared_.moving.erase(this) == 0) return;
   shared_.progressed_at = shared_.now;
@@ -171,7 +180,23 @@ const char* Succession::WhyNoMove() const {
   return nullptr;
 }
 
+// A quiet ASP would learn of a restart only by its next heartbeat, and the backend would meanwhile discard what others
+// send it. So it counts as moving until the backend has answered, or has aborted the leg.
+void Succession::Probe() {
+  constexpr uint32_t kM3uaIdentifier = 3;
+  if (transcript_.protocol() != exec::Protocol::kM3ua || transcript_.steps().empty()) return;
+  // A leg that has no room is retransmitting, and needs no probe.
+  if (ends_.HasRoomToBackend()) ends_.SendOwnToBackend({ProbeMessage(/*is_answer=*/false), kM3uaIdentifier});
+  probed_at_ = shared_.now;
+  SetMoving(true);
+}
+
+void Succession::EndProbe() {
+  if (std::exchange(probed_at_, std::nullopt) && ends_.has_backend()) SetMoving(false);
+}
+
 void Succession::BeginMove() {
+  probed_at_.reset();
   SetMoving(true);
   replayed_at_ = released_at_ = std::nullopt;
   is_changed_ = true;
@@ -266,6 +291,7 @@ bool Succession::IsReplayHeld() {
 }
 
 void Succession::Step() {
+  if (probed_at_ && ends_.IsPast(*probed_at_ + shared_.settings.dead_after / 2)) EndProbe();
   if (reset_ || must_move_) StepReset();
   if (!replay_ || !ends_.has_backend()) return;
   if (std::exchange(is_replay_held_, IsReplayHeld())) replay_freed_at_ = shared_.now;
@@ -283,7 +309,7 @@ void Succession::Step() {
       ends_.GiveUp("its new backend has not answered the opening exchange");
     return;
   }
-  SetMoving(false);
+  if (!probed_at_) SetMoving(false);
   const bool has_room = ends_.has_peer() && ends_.HasRoomToPeer();
   replayed_at_ = replayed_at_.value_or(shared_.now);
   // A backend that routes between its peers needs them all before their data comes, for as long as their move goes on.

@@ -93,6 +93,7 @@ class Succession {
   bool EndsWithAssociation(const client::Message& message, bool is_for_peer) const;
 
   const char* WhyNoMove() const;  // null if the peer can be moved
+  void Probe();                   // Its backend may have restarted unnoticed.
   void BeginMove();
   void OnBackendUp();
   void Step();
@@ -110,6 +111,7 @@ class Succession {
  private:
   void Observe(exec::Party from, const client::Message& message);
   void SendToPeer(std::vector<exec::Letter> letters);
+  void EndProbe();
   void OnRejected();
   bool Defer(const client::Message& news);  // Returns false if it cannot.
   bool NeedsReset() const;
@@ -135,6 +137,7 @@ class Succession {
   std::optional<Instant> replayed_at_;
   std::optional<Instant> released_at_;  // for the peer's messages, after a replay
   bool must_move_ = false;              // Another association of its radio node has.
+  std::optional<Instant> probed_at_;    // while the answer is awaited
   bool was_rejected_ = false;           // The last replay was.
   bool is_replay_held_ = false;
   Instant replay_freed_at_ = kLongAgo;

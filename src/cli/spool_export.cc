@@ -10,6 +10,7 @@
 #include "mailbox/aside_queue.h"
 #include "mailbox/retained_block.h"
 #include "mailbox/retained_reads.h"
+#include "proxy/table.h"
 #include "spool/shelf.h"
 #include "wire/data.h"
 #include "wire/ip.h"
@@ -48,6 +49,8 @@ class JsonLines final : public SpoolExporter {
   void End() override {
     for (const auto& [context, block] : std::exchange(retained_blocks_, {}))
       std::ranges::move(mailbox::ItemsInBlock(block.view()), std::back_inserter(items_));
+    table_.Compact();
+    std::ranges::move(proxy::MessagesIn(std::exchange(table_, {}), lineage_.number()), std::back_inserter(items_));
     aside::Place place{0, items_.size()};
     for (const aside::Item& item : std::exchange(items_, {})) {
       ++place.line;
@@ -91,6 +94,7 @@ class JsonLines final : public SpoolExporter {
   void AddEntries(ByteView packed) {
     while (const std::optional<mailbox::TableEntry> entry = mailbox::TakeEntry(packed)) {
       if (!entry->value) continue;  // It only takes an entry out of an earlier spool.
+      if (entry->association == AssociationId{}) table_.Put(0, entry->key, *entry->value);
       Write({{"type", "entry"},
              {"association", entry->association.value},
              {"key", Base64(entry->key)},
@@ -132,6 +136,7 @@ class JsonLines final : public SpoolExporter {
   bool may_be_stale_ = false;
   // A spool has them in the order of their runs' numbers, which are random. Their contexts count up.
   std::multimap<uint64_t, Payload> retained_blocks_;
+  client::Entries table_;           // A pool's has messages.
   std::vector<aside::Item> items_;  // Their lines need the total.
 };
 

@@ -130,6 +130,23 @@ TEST_F(Bridges, NextBackendIsAskedAboutADestinationThatTheFormerLostAsItWasLeft)
   EXPECT_EQ(read.back().second, kAudit);
 }
 
+TEST_F(Bridges, PeerThatIsBehindIsReplayedAtOnceAndGetsItsMessagesInOrder) {
+  Bridge& bridge = OpenActive();
+  const Bytes earlier = Saying(kData, {1}), later = Saying(kData, {2});
+  batch.full = bridge.peer();
+  Say(bridge, bridge.backend_leg(), earlier);
+  EndLeg(bridge);
+  read.clear();
+  Run(200ms);
+  ASSERT_THAT(read, ElementsAre(std::pair(&bridge, kUp), std::pair(&bridge, kActive)));
+  Say(bridge, bridge.backend_leg(), later);
+  Run(1ms);
+  batch.full = 0;
+  Run(1ms);
+  const auto last = std::span(batch.sends()).last(2);
+  EXPECT_TRUE(std::ranges::equal(last[0].payload, earlier) && std::ranges::equal(last[1].payload, later));
+}
+
 TEST_F(Bridges, RejectedReplayIsTriedOnceMoreOnAFreshLeg) {
   completes_closes = true;
   Bridge& bridge = OpenActive();

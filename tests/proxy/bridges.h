@@ -7,8 +7,8 @@
 namespace hitless::proxy {
 
 inline constexpr uint32_t kM3uaIdentifier = 3;
-inline constexpr uint16_t kUp = 0x0301, kDown = 0x0302, kActive = 0x0401, kInactive = 0x0402, kRegister = 0x0901,
-                          kData = 0x0101;
+inline constexpr uint16_t kUp = 0x0301, kDown = 0x0302, kBeat = 0x0303, kActive = 0x0401, kInactive = 0x0402,
+                          kRegister = 0x0901, kData = 0x0101;
 
 inline Bytes Words(std::initializer_list<uint32_t> words) {
   Bytes bytes;
@@ -30,6 +30,14 @@ inline BackendSettings BackendAt(const std::string& name, const char* address) {
   return {name, {*IpAddress::Parse(address)}, 2905};
 }
 
+class TestBatch final : public Batch {
+ public:
+  using Batch::Batch;
+  bool HasRoom(Association association) override { return association != full; }
+
+  Association full = 0;
+};
+
 // Bridges before backends, on virtual time. The test plays both ends, and nothing is ever committed.
 class Bridges : public ::testing::Test, client::Transport, Random, protected EventLog {
  protected:
@@ -45,9 +53,10 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
   }
   // A peer that has said nothing yet.
   Bridge& Arrive() {
-    const Caller caller{{*IpAddress::Parse("192.0.2.7")}, static_cast<uint16_t>(3000 + all.size()), 2905};
+    const Caller caller = Caller::Of(
+        {.peer_addresses = {"192.0.2.7"}, .peer_port = static_cast<uint16_t>(3000 + all.size()), .local_port = 2905});
     const client::Up up{.association = ++last_id_, .inbound_streams = 2, .outbound_streams = 2};
-    return all.emplace_back(shared_, up, caller, ports.Assign(caller, caller.addresses.front()).value());
+    return all.emplace_back(shared_, up, caller, ports.Assign(caller).value());
   }
   // One that has sent its ASP Up.
   Bridge& Open() {
@@ -129,7 +138,7 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
   PoolSettings settings{.name = "pool", .backends = {BackendAt("one", "192.0.2.11")}, .ports = {2905}};
   Counters counters;
   client::Core core{{.application = "pool", .endpoints = {"a"}, .pair = "site"}, *this, *this};
-  Batch batch{core, *this};
+  TestBatch batch{core, *this};
   TableBudget budget;
   SourcePorts ports{settings, batch};
   Listing listing{core, batch, budget, counters, *this};
@@ -155,6 +164,7 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
   bool completes_closes = false;
   bool answers_barriers = true;
   std::function<bool(const sctp::Order&)> refuses = [](const sctp::Order&) { return false; };
+  std::function<bool(const sctp::Order&)> ignores = refuses;
   size_t rejections = 0;  // So many of the next ASP Ups get an error.
   size_t checks = 0;      // that were dialled
 
@@ -164,6 +174,7 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
       if (answers_barriers) batch.OnAnswered({dial.context});
       return;
     }
+    if (ignores(dial)) return;
     checks += dial.local_port >= PoolSettings::kFirstCheckPort ? 1 : 0;
     const auto bridge = std::ranges::find(all, dial.local_port, &Bridge::source_port);
     if (refuses(dial)) {
@@ -183,7 +194,7 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
     const uint16_t type = TypeOf(send.payload);
     read.emplace_back(&*bridge, type);
     Bytes answer(send.payload.begin(), send.payload.end());
-    answer[3] += type <= kDown ? 3 : 2;
+    answer[3] += type <= kBeat ? 3 : 2;
     if (const uint32_t key = exec::NumberAt(send.payload, 16, 4); type == kRegister)
       answer = Saying(0x0902, {0x0208001c, 0x020a0008, key, 0x02120008, 0, 0x00060008, key});
     if (type == kUp && rejections > 0) {

@@ -109,6 +109,26 @@ TEST_F(Placing, MoveGoesOnForAsLongAsItMakesProgressAndDataWaitsForTheLast) {
   EXPECT_EQ(read[2 * all.size() - 1].second, kActive);
 }
 
+TEST_F(Placing, NewAspWaitsUntilTheOthersHaveTheirContextsAgain) {
+  Bridge& moved = OpenActive();
+  read.clear();
+  EndLeg(moved);
+  Bridge& newcomer = Open();
+  Run(200ms);
+  ASSERT_EQ(read.size(), 3);
+  EXPECT_EQ(read.back(), std::pair(&newcomer, kUp));
+}
+
+TEST_F(Placing, QuietAspIsProbedWhenItsBackendHasForgottenAnother) {
+  Bridge &busy = OpenActive(), &quiet = OpenActive();
+  const uint64_t passed = counters.to_peers;
+  read.clear();
+  EndLeg(busy, client::CloseReason::kPeerAborted);
+  Run(5ms);
+  EXPECT_THAT(read, ::testing::ElementsAre(std::pair(&quiet, kBeat)));
+  EXPECT_EQ(counters.to_peers, passed) << "The peer has had the answer.";
+}
+
 TEST_F(Placing, PeersThatLeaveCauseNoFurtherCheck) {
   completes_closes = true;
   Bridge& bridge = OpenActive();
@@ -123,6 +143,20 @@ TEST_F(Placing, BackendThatOnlyRefusesIsTakenOutThoughItKeepsItsAssociations) {
   Arrive();
   Run(settings.dead_after / 2 + 200ms);
   EXPECT_FALSE(backends.takes_peers());
+}
+
+TEST_F(Placing, CheckThatStraddlesARestartDoesNotEndTheLegsThatWereOpenedSince) {
+  uint64_t context = 0;
+  ignores = [&](const sctp::Order& dial) {
+    if (dial.local_port >= PoolSettings::kFirstCheckPort) context = dial.context;
+    return context == dial.context;
+  };
+  EndCheck();
+  Bridge& bridge = OpenActive();
+  Run(settings.dead_after);
+  ASSERT_TRUE(backends.OnAnswered({context, client::Answer::kUnreachable}));
+  Run(10ms);
+  EXPECT_FALSE(IsClosed(bridge.backend_leg()));
 }
 
 TEST_F(Placing, NewNameAndWeightMoveNoPeer) {
@@ -152,7 +186,7 @@ class Porting : public Bridges {
   // The peer comes and goes. Its handshake is from the first address.
   uint16_t Visit(std::initializer_list<const char*> addresses, uint16_t port) {
     const Caller caller = Caller::Of({.peer_addresses = {addresses.begin(), addresses.end()}, .peer_port = port});
-    const uint16_t given = ports.Assign(caller, *IpAddress::Parse(*addresses.begin())).value();
+    const uint16_t given = ports.Assign(caller).value();
     ports.Hold(given);
     ports.Release(given);
     return given;
@@ -177,6 +211,10 @@ TEST_F(Bridges, PeerWhosePortGoesToAListenerGetsAnother) {
   const std::optional<uint16_t> next = ports.Replace(bridge.source_port());
   ASSERT_TRUE(next && ports.IsUsable(*next));
   EXPECT_EQ(ports.Find(*next)->backend, "one");
+}
+
+TEST(Callers, AreListedUnderTheAddressOfTheirHandshake) {
+  EXPECT_EQ(Caller::Of({.peer_addresses = {"192.0.2.7", "172.17.0.1"}}).address(), "192.0.2.7");
 }
 
 TEST_F(Porting, HostsThatShareOnlyAPrivateAddressKeepTheirOwnPorts) {

@@ -10,7 +10,7 @@ using Kind = Saying::Kind;
 constexpr std::array<uint32_t, 4> kPayloadProtocols = {4242, 3, 46, 60};
 // RFC 4666, 3.1.2: the class and the type of ASP Up and ASP Active, of their acknowledgements, and of DATA.
 constexpr std::array<uint16_t, 2> kM3uaOpens = {0x0301, 0x0401}, kM3uaAccepts = {0x0304, 0x0403};
-constexpr uint16_t kM3uaData = 0x0101;
+constexpr uint16_t kM3uaData = 0x0101, kM3uaBeat = 0x0303;
 constexpr uint32_t kCapabilitiesExchange = 257, kCreditControl = 272, kRequestFlag = 0x80, kRepeatedFlag = 0x10;
 constexpr uint8_t kNgSetup = 21, kNgReset = 20, kUplinkNas = 46, kOutcome = 0x20;
 
@@ -80,6 +80,7 @@ Saying Understand(Dialect dialect, ByteView payload) {
   Saying saying{.number = Reader(payload.last(4)).U32()};
   if (dialect == Dialect::kM3ua) {
     const uint16_t type = Reader(payload.subspan(2)).U16();
+    if (type == kM3uaBeat) return {Kind::kBeat};
     for (uint32_t step = 0; step < kM3uaOpens.size(); ++step) {
       if (type == kM3uaOpens[step]) return {Kind::kOpens, step};
       if (type == kM3uaAccepts[step]) return {Kind::kAccepts, step};

@@ -5,6 +5,8 @@
 namespace hitless::sim {
 namespace {
 
+constexpr uint8_t kBeatAck = 6;  // RFC 4666, 3.1.2
+
 std::vector<IpAddress> ServiceAddresses(const Plan& plan) {
   std::vector<IpAddress> all = plan.config.sctp.permits.front().local_addresses;
   if (!all.empty()) return all;
@@ -74,6 +76,18 @@ void Speaker::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
     book_.OnArrived(conversation, saying, arrival);
   } else if (saying.kind == Saying::Kind::kOpens || saying.kind == Saying::Kind::kAccepts) {
     run_.Require(talk.steps++ == saying.number, "conversation {} has a step of its opening twice", conversation);
+  } else if (saying.kind == Saying::Kind::kBeat) {
+    run_.Require(talk.is_backends, "a peer has been shown the proxy's probe");
+    run_.Count("proxy: leg probed");
+    Bytes answer(arrival.payload.begin(), arrival.payload.end());
+    answer[3] = kBeatAck;
+    run_.After(0s, [this, conversation, answer] {
+      if (conversation != conversation_ || !is_reading_) return;
+      stack_.Act([&](PeerAssociation& each) {
+        if (each.open()) each.Queue(0, {answer, PayloadProtocolOf(Dialect::kM3ua)});
+      });
+    });
+    return;
   } else {
     run_.Require(!talk.is_backends, "a backend has been shown the acknowledgement of a Reset");
     run_.Require(talk.is_disturbed || !site_.circumstances.single_faults, "a peer gets a Reset without a cause");

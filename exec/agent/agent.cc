@@ -10,6 +10,12 @@ namespace {
 
 bool Receives(Operation operation) { return operation == Operation::kReceive || operation == Operation::kAccept; }
 
+// A goroutine that has been given a message is at work until it asks that socket for the next. Where a rest needs
+// proof, it must be ready to wait for that.
+bool EndsWork(const Handle& handle, int flags) {
+  return !TheCommons().needs_proof_of_rest || !MustNotWait(handle.descriptor, flags);
+}
+
 Result WithoutWaiting(const Handle& handle, const auto& call) {
   const int flags = fcntl(handle.descriptor, F_GETFL);
   fcntl(handle.descriptor, F_SETFL, flags | O_NONBLOCK);
@@ -96,6 +102,8 @@ void Agent::Begin(Pending call) {
   }
   const auto found = sockets_.find(request.socket);
   if (found == sockets_.end()) return Finish(call, {-EBADF});
+  if (request.operation == Operation::kReceive && EndsWork(found->second.handle, request.arguments[0]))
+    EndWorkOfOne(found->second);
   const Outcome outcome = Attempt(found->second, call);
   const bool has_flags = request.operation == Operation::kReceive || request.operation == Operation::kSend;
   const bool waits = outcome.result == -EAGAIN && !MustNotWait(request.socket, has_flags ? request.arguments[0] : 0);
@@ -157,15 +165,15 @@ Agent::Outcome Agent::Attempt(Socket& socket, Pending& call) {
   }
 }
 
-// The goroutine that has been given a message is at work until the program asks that socket for the next. Where a rest
-// needs proof, it must be ready to wait for that.
+void Agent::EndWorkOfOne(Socket& socket) {
+  if (socket.work.empty()) return;
+  *socket.work.back() = Work{};
+  socket.work.pop_back();
+}
+
 Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
   const auto [flags, room, ancillary_room] = request.arguments;
   const Handle& handle = socket.handle;
-  const auto replace_work = [&](std::atomic<Work>* next) {
-    if (std::atomic<Work>* const last = std::exchange(socket.work, next)) *last = Work{};
-  };
-  if (!TheCommons().needs_proof_of_rest || !MustNotWait(handle.descriptor, flags)) replace_work(nullptr);
   const bool is_idle = handle.slot().idle;
   if (!is_idle && !handle.slot().accepting && TheCommons().backlogs[handle.index].IsEmpty(handle.cookie)) {
     return {-EAGAIN};
@@ -174,7 +182,9 @@ Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
   msghdr message{
       nullptr, 0, &piece, 1, ancillary_room_.data(), std::min<size_t>(ancillary_room, ancillary_room_.size())};
   const Result size = Receive(handle, message, flags | MSG_DONTWAIT);
-  if (IsAtWork()) replace_work(PassWorkOn());
+  const bool goes_on = IsAtWork() && !socket.work.empty() && !EndsWork(handle, flags);
+  if (goes_on) EndWork();
+  if (IsAtWork()) socket.work.push_back(PassWorkOn());
   if (size == -EAGAIN && is_idle && !TheCommons().paused && !MustNotWait(handle.descriptor, flags)) return {-ENOTCONN};
   if (size < 0) return {size};
   return {size, std::span(room_).first(size), std::span(ancillary_room_).first(message.msg_controllen),
@@ -191,7 +201,7 @@ Agent::Outcome Agent::TryAccept(const Handle& handle, int flags) {
 Result Agent::Remove(Socket& socket) {
   const auto removed = sockets_.extract(socket.handle.descriptor);
   for (Pending& call : socket.waiting) Finish(call, {-EBADF});
-  if (socket.work) *socket.work = Work{};
+  while (!socket.work.empty()) EndWorkOfOne(socket);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket.handle.descriptor, nullptr);
   return Close(socket.handle);
 }

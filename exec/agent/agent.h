@@ -37,7 +37,7 @@ class Agent {
   struct Socket {
     Handle handle;
     std::list<Pending> waiting;
-    std::atomic<Work>* work = nullptr;  // from a receive of a message until the next receive
+    std::vector<std::atomic<Work>*> work;  // one for each goroutine that has been given a message
   };
   struct Outcome {
     Result result = 0;
@@ -53,6 +53,7 @@ class Agent {
   void Retry(int descriptor);
   Outcome Attempt(Socket& socket, Pending& call);
   Outcome TryReceive(Socket& socket, const RequestHeader& request);
+  static void EndWorkOfOne(Socket& socket);
   Outcome TryAccept(const Handle& handle, int flags);
   Result Remove(Socket& socket);
   void Finish(Pending& call, Outcome outcome);

@@ -27,6 +27,12 @@ struct Write {
   bool is_sidecars = false;    // so it answers nothing that the program has read
   OpenReads::Id forwards = 0;  // the Diameter request that it passes on
 
+  client::SendFailed AsFailure(client::Association association) const {
+    const bool unordered = (info.sinfo_flags & SCTP_UNORDERED) != 0;
+    return {{association, payload, info.sinfo_stream, ntohl(info.sinfo_ppid), unordered},
+            info.sinfo_context,
+            client::SendOutcome::kNeverSent};
+  }
   size_t charge() const { return payload.size() + sizeof *this; }
 };
 

@@ -101,15 +101,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
   if (event.As<client::Down>()) context_.answers.OnLinkEnded(association);
   if (socket) context_.replays.BeforeDelivery(association, event);
   if (const auto* const failed = event.As<client::SendFailed>()) {
-    const client::Message& sent = failed->message;
-    if (failed->context == mailbox::kFedBackContext)
-      return context_.aside.OnFeedFailed(association, sent, event.sequence);
-    const sctp_sndrcvinfo info{.sinfo_stream = sent.stream,
-                               .sinfo_flags = static_cast<uint16_t>(sent.unordered ? SCTP_UNORDERED : 0),
-                               .sinfo_ppid = htonl(sent.payload_protocol),
-                               .sinfo_context = static_cast<uint32_t>(failed->context)};
-    context_.outflow.FailWrite(association, {info, sent.payload}, failed->outcome != client::SendOutcome::kNeverSent,
-                               event.sequence);
+    context_.outflow.FailWrite(association, *failed, event.sequence);
   } else if (!socket) {
     if (message) GiveUp(association, *message);
     Skip(association, event.sequence);
@@ -230,6 +222,7 @@ void Inflow::CollectReads(Socket& socket) {
 
 void Inflow::Drop(Record& record) {
   if (record.is_message() && context_.succession.is_owner()) GiveUp(*record.association, record.CopyMessage());
+  if (record.failure && !record.association->forgotten) context_.aside.AddUnsent(*record.association, *record.failure);
   record.role = Record::Role::kSilent;
   OnRead(record);
 }

@@ -106,11 +106,8 @@ void Lifecycle::OnDown(Association& association) {
   if (!Replays::IsEndNews(association)) context_.associations.awaited.erase(&association);
   association.dues.charge = 0;
   association.dues.ending = Ending::kNone;
-  for (Write& write : std::exchange(association.dues.writes, {})) {
-    const client::Message message{association.up.association, std::move(write.payload), write.info.sinfo_stream,
-                                  ntohl(write.info.sinfo_ppid), (write.info.sinfo_flags & SCTP_UNORDERED) != 0};
-    association.waiting.insert(association.waiting.end() - 1, {client::SendFailed{message, write.info.sinfo_context,
-                                                                                  client::SendOutcome::kNeverSent}});
+  for (const Write& write : std::exchange(association.dues.writes, {})) {
+    association.waiting.insert(association.waiting.end() - 1, {write.AsFailure(association.up.association)});
   }
   context_.waiters.Wake(
       [](const Waiter& waiter) {
@@ -536,8 +533,7 @@ void Lifecycle::FailConnect(Association& connecting, int error) {
   if (Socket* const socket = connecting.socket) {
     socket->last_failure = {connecting.id, error};
     context_.sockets.Give(*socket, AssociationChange(*socket, connecting, SCTP_CANT_STR_ASSOC));
-    for (const Write& write : std::exchange(connecting.dues, {}).writes)
-      context_.outflow.FailWrite(connecting, write, /*sent=*/false);
+    for (const Write& write : std::exchange(connecting.dues, {}).writes) context_.outflow.FailWrite(connecting, write);
     context_.associations.aftermath.Add(context_.now, keep);
     Detach(connecting);
     if (socket->style != Socket::Style::kOneToMany) {

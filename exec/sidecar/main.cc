@@ -359,6 +359,8 @@ int Run(Settings settings) {
   }
   if (commons == MAP_FAILED) return Fail(fmt::format("Cannot start: {}.", strerror(errno)));
   static_cast<Commons*>(commons)->needs_proof_of_rest = settings.contract.finished_by == Contract::FinishedBy::kRest;
+  // A receipt may come back from a store only in the next run, and must not name a read of that. A double holds these.
+  static_cast<Commons*>(commons)->last_serial = uint64_t{random()} << 20;
   const DeathWatch death_watch(static_cast<Commons*>(commons)->fence, commons_name);
   Program program;
   Poller poller;

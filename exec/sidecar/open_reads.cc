@@ -8,7 +8,7 @@ namespace {
 using Place = OpenReads::Read::Place;
 
 // An entry's key is one of these, and the read's id.
-enum class TableTag : uint8_t { kRead = 'R', kForward = 'F' };
+enum class TableTag : uint8_t { kRead = aside::kOpenReadTag, kForward = 'F' };
 using TableKey = std::array<uint8_t, sizeof(TableTag) + sizeof(OpenReads::Id)>;
 
 TableKey TableKeyOf(TableTag tag, OpenReads::Id id) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "aside/open_read.h"
 #include "base/codec.h"
 #include "base/time.h"
 #include "replay/contract.h"
@@ -33,13 +34,7 @@ class OpenReads {
     Id request = 0;      // If it answers a relay's forward: the read that this was made for, and with which it ends.
     uint16_t ssn = 0;
 
-    static void Fields(auto& self, auto&& visit) {
-      auto& message = self.message;
-      visit(message.name.lineage, message.name.local_tag, message.name.peer_tag, message.name.tsn, message.stream,
-            message.payload_protocol, message.unordered, message.payload, self.peer_address, self.peer_port,
-            self.local_port, self.time, self.may_repeat, self.is_diameter, self.deaths, self.request,
-            Appended(self.ssn));
-    }
+    static void Fields(auto& self, auto&& visit) { aside::FieldsOfOpenRead(self, visit); }
   };
   // The Diameter request that a relay has sent for a read. It has an entry of its own.
   struct Forward {

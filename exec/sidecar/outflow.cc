@@ -7,6 +7,8 @@ namespace {
 
 constexpr int32_t kCredit = 64 * kKiB;  // An association is given this much at a time, while the gateway has room.
 
+int32_t CreditWithin(size_t reserve) { return static_cast<int32_t>(std::min<size_t>(kCredit, reserve / 4)); }
+
 // The association that takes a write in place of an ended one, if any does.
 Association* LaterFor(const Association& association, const Write& write) {
   Association* later = write.by_address ? association.next.get() : nullptr;
@@ -130,7 +132,7 @@ void Outflow::Route(Socket& socket, Write write) {
     if (write.payload.empty()) return;
     if (const AssociationRef ended = context_.associations.aftermath.FindByProgramsId(id); ended && !ended->forgotten) {
       if (Association* const later = LaterFor(*ended, write)) return OnWrite(*later->socket, *later, std::move(write));
-      return FailWrite(*ended, write, /*sent=*/false);
+      return FailWrite(*ended, write);
     }
   }
   context_.counters.writes_lost += write.payload.empty() ? 0 : 1;
@@ -159,7 +161,7 @@ void Outflow::OnWrite(Socket& socket, Association& association, Write write) {
     return OnWrite(*later->socket, *later, std::move(write));
   } else if (association.down || association.failed_replay || association.cut_off ||
              write.info.sinfo_stream >= association.up.outbound_streams) {
-    return FailWrite(association, write, /*sent=*/false);
+    return FailWrite(association, write);
   } else {
     Queue(association, std::move(write));
   }
@@ -202,25 +204,55 @@ bool Outflow::SendOwn(Association& association, Letter letter) {
   return true;
 }
 
-void Outflow::FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence) {
-  ++context_.counters.sends_failed;
-  if (write.step != 0)
-    context_.receipts.OnWritten(association, write);  // The program is done, though it comes too late.
-  if (!context_.sockets.LastOf(association)) return context_.inflow.Skip(association, sequence);
-  Socket& socket = *context_.sockets.LastOf(association);
-  context_.sockets.Give(socket, SendFailure(socket, association, SCTP_SEND_FAILED, write, sent));
-  Record record = SendFailure(socket, association, SCTP_SEND_FAILED_EVENT, write, sent);
-  record.sequence = sequence;
-  context_.sockets.Give(socket, std::move(record));
+void Outflow::FailWrite(Association& association, const Write& write) {
+  context_.receipts.OnWritten(association, write);  // The program is done, though it comes too late.
+  FailWrite(association, write.AsFailure(association.up.association));
 }
 
-// The gateway's reserve, which is as large as the send buffer, is sure to take so many bytes and one more credit. A
-// step that writes more is committed in parts, and can no longer be undone.
+// The later of the two notices stands for the send until the program has read it.
+void Outflow::FailWrite(Association& association, const client::SendFailed& failed, uint64_t sequence) {
+  ++context_.counters.sends_failed;
+  Socket* const socket = failed.context == mailbox::kFedBackContext ? nullptr : context_.sockets.LastOf(association);
+  const bool wants_new_form = socket && socket->slot.Wants(SCTP_SEND_FAILED_EVENT);
+  if (!socket || socket->discards || !(wants_new_form || socket->slot.Wants(SCTP_SEND_FAILED))) {
+    context_.aside.AddUnsent(association, failed);
+    return context_.inflow.Skip(association, sequence);
+  }
+  if (wants_new_form) context_.sockets.Give(*socket, SendFailure(*socket, association, SCTP_SEND_FAILED, failed));
+  Record record = SendFailure(*socket, association, wants_new_form ? SCTP_SEND_FAILED_EVENT : SCTP_SEND_FAILED, failed);
+  record.sequence = sequence;
+  record.failure = std::make_shared<client::SendFailed>(failed);
+  context_.sockets.Give(*socket, std::move(record));
+}
+
+void Outflow::SetFailuresAside() {
+  for (const Socket& socket : context_.sockets.all()) {
+    for (const Record& record : socket.pipe.records()) {
+      if (record.failure && record.sequence == 0) context_.aside.AddUnsent(*record.association, *record.failure);
+    }
+  }
+  for (const AssociationRef& association : context_.associations.OldestFirst()) {
+    std::erase_if(association->waiting, [&](const client::Event& event) {
+      const auto* const failed = event.sequence == 0 ? event.As<client::SendFailed>() : nullptr;
+      if (failed) context_.aside.AddUnsent(*association, *failed);
+      return failed != nullptr;
+    });
+  }
+}
+
+// The gateway's reserve is as large as the send buffer, which is not known before the handshake.
+size_t Outflow::ReserveOf(const Association& association) const {
+  constexpr size_t kAssumed = 256 * kKiB + kCredit;
+  const size_t buffer =
+      association.is_up() && context_.uplink ? context_.uplink->client().SendBufferOf(association.up.association) : 0;
+  return buffer == 0 ? kAssumed : std::min(buffer, client::kMaxBytesInCommit);
+}
+
+// The reserve is sure to take so many bytes and one more credit. A step that writes more is committed in parts, and can
+// no longer be undone.
 size_t Outflow::MostUncommitted(const Association& association) const {
-  constexpr size_t kLeast = 256 * kKiB;
-  if (association.dues.charge < kLeast || !association.is_up() || !context_.uplink) return kLeast;
-  const size_t buffer = context_.uplink->client().SendBufferOf(association.up.association);
-  return std::clamp<size_t>(buffer, kLeast + kCredit, client::kMaxBytesInCommit) - kCredit;
+  const size_t reserve = ReserveOf(association);
+  return reserve - CreditWithin(reserve);
 }
 
 bool Outflow::HasRoom(const Association& association) {
@@ -236,7 +268,7 @@ bool Outflow::Grant(Association& association) {
   const bool is_in_replay = association.is_replaying() || (association.replay && context_.succession.Is<Replaying>());
   if (!has_room && !(is_in_replay && association.dues.writes.empty())) return false;
   const bool is_last = !has_room || (context_.uplink && context_.uplink->is_reserve_spent() && !association.cut_off);
-  context_.commons.SlotOf(association.id).credit = is_last ? 1 : kCredit;
+  context_.commons.SlotOf(association.id).credit = is_last ? 1 : CreditWithin(ReserveOf(association));
   return true;
 }
 

@@ -19,7 +19,10 @@ class Outflow {
   void OnWrite(Socket& socket, Association& association, Write write);
   // A message of the sidecar's own. Returns whether the association takes it.
   bool SendOwn(Association& association, Letter letter);
-  void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
+  // It comes back to the program, or else is set aside. `sequence` is that of the gateway's notice, if there is one.
+  void FailWrite(Association& association, const client::SendFailed& failed, uint64_t sequence = 0);
+  void FailWrite(Association& association, const Write& write);
+  void SetFailuresAside();  // that the program has yet to read, and of which no gateway could tell a successor
 
   // Afterwards the association has credit, or the socket is full. Zero stands for all of the socket's.
   // Returns an errno, or zero.
@@ -36,6 +39,7 @@ class Outflow {
   bool ReadWrites(Socket& socket);
   void Queue(Association& association, Write write);
   void NotePart(Association& association);
+  size_t ReserveOf(const Association& association) const;
   size_t MostUncommitted(const Association& association) const;
   bool HasRoom(const Association& association);
   void Congest(Socket& socket, Association& association);

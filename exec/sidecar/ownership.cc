@@ -252,6 +252,7 @@ void Ownership::BeginSettling(Parted parted) {
   context_.commons.muted = true;
   for (Socket& socket : context_.sockets.all()) context_.outflow.Drain(socket);
   context_.commits.Conclude(parted);
+  context_.outflow.SetFailuresAside();
   context_.succession.Enter(Settling(context_.now, /*is_told=*/context_.succession.Is<Draining>()));
   context_.lifecycle.OrderAll();
   context_.uplink->SpendReserve();
@@ -260,7 +261,11 @@ void Ownership::BeginSettling(Parted parted) {
 }
 
 void Ownership::StepSettling(Settling& settling) {
-  if (context_.now >= settling.slow_peers_until) context_.uplink->AbortFull();
+  if (context_.now >= settling.slow_peers_until) {
+    context_.uplink->AbortFull([&](const Association& association, const Write& write) {
+      context_.aside.AddUnsent(association, write.AsFailure(association.up.association));
+    });
+  }
   if (!settling.has_program_ended && context_.commits.may_expose_requests()) {
     if (context_.now >= settling.watched_until) context_.receipts.open().OnEffect();
     settling.deadline = Settling(context_.now).deadline;

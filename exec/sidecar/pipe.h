@@ -23,7 +23,8 @@ struct Record {
   AssociationRef association;
   uint64_t sequence = 0;  // of the gateway's event, which is consumed with this record; or zero
   client::MessageName name;
-  bool is_suspect = false;  // of having killed a predecessor
+  std::shared_ptr<const client::SendFailed> failure;  // of which it is the notice
+  bool is_suspect = false;                            // of having killed a predecessor
   int error = 0;
 
   bool is_message() const { return role == Role::kLive && header.kind == Inbound::Kind::kMessage; }

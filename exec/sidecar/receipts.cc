@@ -8,13 +8,11 @@ namespace {
 using AtRest = Contract::AtRest;
 using ReadPlace = OpenReads::Read::Place;
 
-// Its peer has given an older request up: this is RFC 3539's watchdog, and about RFC 3261's Timer F.
-constexpr int64_t kGivenAgainWithinS = 30;
 constexpr Duration kAwaitedFor = 60s;  // at least, by a planned restart
 // A request may kill some time after its read. One that has been open at so many deaths is not excused by a later read.
 constexpr uint8_t kDeathsBeyondExcuse = 3;
 
-bool IsTooOldToRepeat(const OpenReads::Read& read) { return time(nullptr) - read.time > kGivenAgainWithinS; }
+bool IsTooOldToRepeat(const OpenReads::Read& read) { return time(nullptr) - read.time > aside::kGivenAgainWithinS; }
 
 // The program has read it, and owes a receipt of its own for it.
 bool IsHeld(const OpenReads::Read& read) { return !read.is_unread && !read.has_receipt && read.request == 0; }

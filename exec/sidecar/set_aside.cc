@@ -11,6 +11,8 @@ std::string NameOf(const client::MessageName& name) {
   return mailbox::NameOfMessage(name.lineage, uint64_t{name.local_tag} << 32 | name.peer_tag, name.tsn);
 }
 
+std::string NameOfUnsent(uint64_t number) { return fmt::format("unsent-{:016x}", number); }
+
 aside::Item ItemFor(const client::Up& up, const client::Message& message, Reason reason) {
   return {.name = NameOf(message.name),
           .reason = reason,
@@ -79,11 +81,14 @@ void SetAside::SaveLastCopies() {
   Save();
 }
 
-void SetAside::OnFeedFailed(Association& association, const client::Message& unsent, uint64_t sequence) {
-  if (context_.succession.is_over()) return;
-  Add(association, unsent, Reason::kUnsent);
-  unsaved_.back().name = fmt::format("unsent-{:016x}-{}", association.up.association, sequence);
-  context_.inflow.Skip(association, sequence);
+// A heartbeat is on its way to almost every peer that dies, and is of no use afterwards.
+void SetAside::AddUnsent(const Association& association, const client::SendFailed& failed) {
+  const client::Message& message = failed.message;
+  const Protocol protocol = association.ProtocolOf(context_.settings.replay, message.payload, message.payload_protocol);
+  if (IsHeartbeat(protocol, message.payload)) return;
+  aside::Item& item = unsaved_.emplace_back(ItemFor(association.up, message, Reason::kUnsent));
+  item.name = NameOfUnsent(failed.name != 0 ? failed.name : context_.random());
+  if (!association.peers.empty()) item.peer_address = association.peers.front().ToString();
 }
 
 Instant SetAside::Turn() {
@@ -116,7 +121,7 @@ void SetAside::ReadSpool() {
     }
     if (const auto* const failed = event.As<client::SendFailed>()) {
       unsaved_.push_back(ItemFor(spooled_[failed->message.association], failed->message, Reason::kUnsent));
-      unsaved_.back().name = fmt::format("unsent-{:016x}", failed->name);
+      unsaved_.back().name = NameOfUnsent(failed->name);
     }
   }
   const bool has_more = status == client::Status::kOk || status == client::Status::kTimedOut;

@@ -17,6 +17,7 @@ class SetAside {
 
   void Add(const Association& association, const client::Message& message, Reason reason);
   void Add(const OpenReads::Stored& read, Reason reason);
+  void AddUnsent(const Association& association, const client::SendFailed& failed);  // of which no program hears
   void Withdraw(const client::MessageName& name);  // once the commit is safe that has its receipt
   // Passes on all that was added. It must come before the commit that consumes those messages.
   void Save();
@@ -26,9 +27,6 @@ class SetAside {
   // The pair has lost its state. All that the program has not finished is saved now, and withdrawn if it does.
   void SaveLastCopies();
   void OnLastCopyRead(const client::MessageName& name) { last_copies_read_.insert(name); }
-
-  // A send that the operator has fed back has failed again. The program knows nothing of it.
-  void OnFeedFailed(Association& association, const client::Message& unsent, uint64_t sequence);
 
   void OnSpooled() { spool_ = Spool::kReading; }
   Instant Turn();

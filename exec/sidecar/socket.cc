@@ -91,10 +91,14 @@ Record AddressChange(const Socket& socket, Association& association, const IpAdd
   return Notification(socket, association, SCTP_PEER_ADDR_CHANGE, ViewOf(change));
 }
 
-Record SendFailure(const Socket& socket, Association& association, sctp_sn_type form, const Write& write, bool sent) {
-  const uint16_t flags = sent ? SCTP_DATA_SENT : SCTP_DATA_UNSENT;
-  sctp_sndrcvinfo info = write.info;
-  info.sinfo_assoc_id = association.id;
+Record SendFailure(const Socket& socket, Association& association, sctp_sn_type form, const client::SendFailed& send) {
+  const client::Message& write = send.message;
+  const uint16_t flags = send.outcome == client::SendOutcome::kNeverSent ? SCTP_DATA_UNSENT : SCTP_DATA_SENT;
+  const sctp_sndrcvinfo info{.sinfo_stream = write.stream,
+                             .sinfo_flags = static_cast<uint16_t>(write.unordered ? SCTP_UNORDERED : 0),
+                             .sinfo_ppid = htonl(write.payload_protocol),
+                             .sinfo_context = static_cast<uint32_t>(send.context),
+                             .sinfo_assoc_id = association.id};
   if (form == SCTP_SEND_FAILED) {
     sctp_send_failed failed{};
     failed.ssf_flags = flags;

@@ -88,7 +88,7 @@ Record AssociationLost(const Socket& socket, Association& association, const cli
 Record ShutdownEvent(const Socket& socket, Association& association);
 Record AddressChange(const Socket& socket, Association& association, const IpAddress& address, sctp_spc_state state);
 // There are two forms, to which a socket may subscribe separately.
-Record SendFailure(const Socket& socket, Association& association, sctp_sn_type form, const Write& write, bool sent);
+Record SendFailure(const Socket& socket, Association& association, sctp_sn_type form, const client::SendFailed& send);
 Record MessageRecord(const Socket& socket, Association& association, Letter letter, bool unordered);
 
 }  // namespace hitless::exec

@@ -134,6 +134,7 @@ void Stack::Tick() {
   }
   if (!context_.succession.Is<Settling>()) CloseDropped();
   context_.receipts.Tick();
+  ComplainOfNoRest();
   context_.aside.Tick();
   context_.retainer.Tick();
   context_.rejoins.Tick();
@@ -142,6 +143,16 @@ void Stack::Tick() {
   context_.uplink->Retry();
   context_.replays.Tick();
   context_.lifecycle.Tick();
+}
+
+void Stack::ComplainOfNoRest() {
+  constexpr Duration kRestsWithin = 5s;
+  const std::map<OpenReads::Id, OpenReads::Read>& open = context_.receipts.open().all();
+  if (!context_.commons.needs_proof_of_rest || open.empty() || open.begin()->second.is_unread) return;
+  if (context_.now < open.begin()->second.read_at + kRestsWithin) return;
+  context_.complaints.Add(
+      "The program has not been at rest for 5 s, so none of its reads since is finished. If it does not wait for a "
+      "message in the thread that has read the last, as in Erlang, declare --finished-by answer instead.");
 }
 
 bool Stack::IsOrphaned() const {

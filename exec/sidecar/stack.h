@@ -39,6 +39,7 @@ class Stack {
   void OnEvent(client::Event event);
   Instant PaceGateway();
   void Tick();
+  void ComplainOfNoRest();
   void CloseDropped();
 
   const Program& program_;

@@ -304,12 +304,13 @@ void Uplink::SpendReserve() {
   client_->OpenReserve();
 }
 
-void Uplink::AbortFull() {
+void Uplink::AbortFull(const std::function<void(const Association&, const Write&)>& on_unsent) {
   for (const AssociationRef& association : std::exchange(full_, {})) {
     Dues& dues = association->dues;
     if (dues.writes.empty()) continue;
     Log("{} has not taken the program's last {} writes. Aborting the association.", association->Describe(),
         dues.writes.size());
+    for (const Write& write : dues.writes) on_unsent(*association, write);
     counters_.sends_failed += std::exchange(dues.writes, {}).size();
     dues.charge = 0;
     dues.ending = Ending::kAbort;

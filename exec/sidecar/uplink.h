@@ -74,7 +74,7 @@ class Uplink {
   void SpendReserve();
   bool is_reserve_spent() const { return is_reserve_spent_; }
   // Aborts the associations whose writes still wait for room, so that their peers see no stream with a hole.
-  void AbortFull();
+  void AbortFull(const std::function<void(const Association&, const Write&)>& on_unsent);
   void DropOrders() { orders_.clear(); }
   // Forgets all that is not accepted, and counts it.
   void WriteOff();

@@ -21,8 +21,7 @@ absl::Status CannotKeepCopies() {
 }  // namespace
 
 void OneList::AddSetAside(Item item) {
-  set_aside_names_.insert(item.name);
-  if (IsChosen(item)) set_aside_.push_back(std::move(item));
+  if (set_aside_names_.insert(item.name).second && IsChosen(item)) set_aside_.push_back(std::move(item));
 }
 
 void OneList::AddBlock(ByteView encoded, uint32_t run_at_work) {

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "aside/open_read.h"
 #include "host/retained/archive_calls.h"
 #include "host/system/clock.h"
 
@@ -31,6 +32,23 @@ void WaitWhile(const Pair& pair, const std::string& application, const char* dou
   for (const Instant give_up = host::Now() + 3500ms; host::Now() < give_up; std::this_thread::sleep_for(100ms)) {
     const absl::StatusOr<Json> page = ParseReply((*pair.Primary())->client.Command("/mailbox/list-retained", glance));
     if (!page.ok() || !page->value(doubt, false)) return;
+  }
+}
+
+// A sidecar that is killed leaves its open reads for a successor to set aside, and none may have come yet.
+absl::Status GatherOpenReads(const Pair& pair, const std::string& application, aside::OneList& list) {
+  for (Json request = {{"application", application}, {"after", 0}};;) {
+    const absl::StatusOr<Json> page = ParseReply(pair.CommandPrimary("/mailbox/list-left-table", request));
+    if (!page.ok()) return page.status();
+    std::string entries;
+    if (!absl::Base64Unescape(page->at("entries").get<std::string>(), &entries))
+      return absl::DataLossError("The gateway has listed open reads that cannot be read.");
+    for (ByteView rest = AsBytes(entries); !rest.empty();) {
+      const std::optional<mailbox::TableEntry> entry = mailbox::TakeEntry(rest);
+      if (!entry) return absl::DataLossError("The gateway has listed an open read that is cut short.");
+      if (std::optional<aside::Item> doubt = aside::DoubtIn(*entry, time(nullptr))) list.AddSetAside(*std::move(doubt));
+    }
+    if (std::exchange(request["after"], page->at("after")) == page->at("after")) return absl::OkStatus();
   }
 }
 
@@ -125,8 +143,13 @@ absl::Status GatherRetained(const host::Config& config, const Pair& pair, const 
                             aside::OneList& list) {
   WaitWhile(pair, application, "may_have_ended");
   RetainedGatherer gatherer(config.key, pair, application, list);
-  absl::Status status =
-      AskOfRetained(pair, application, "/mailbox/list-retained", [&](const Json& page) { gatherer.TakePage(page); });
+  std::optional<absl::Status> of_open_reads;
+  absl::Status status = AskOfRetained(pair, application, "/mailbox/list-retained", [&](const Json& page) {
+    if (!of_open_reads)
+      of_open_reads = page.value("has_table_left", false) ? GatherOpenReads(pair, application, list) : absl::OkStatus();
+    gatherer.TakePage(page);
+  });
+  status.Update(of_open_reads.value_or(absl::OkStatus()));
   status.Update(gatherer.status());
   return status;
 }

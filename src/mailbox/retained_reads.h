@@ -48,6 +48,10 @@ class RetainedReads {
   // The mailbox names its last owner for ever. That has ended if it stays away for longer than a takeover lasts.
   void NoteOwner(bool is_attached);
   bool may_have_ended() const { return owner_ == Owner::kAway && RunAtWork() != 0; }
+  // The application's table, if a program under `hitless exec` has left it and no other has come. Otherwise null.
+  const Table* TableLeftBehind() const {
+    return owner_ == Owner::kEnded && stored().run != 0 ? service_.store.FindTable(application_) : nullptr;
+  }
   uint32_t RunAtWork() const;  // or zero
   // The run by which the host knows the files of that one. When it changes, the earlier files stay.
   uint32_t RunOfFiles() const;

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import hitless
 import pytest
-from lab import BIN, TIMEOUT_S, eventually
+from lab import BIN, BY_REST, TIMEOUT_S, eventually
 from test_out_of_reach import wrapped
 from test_under_load import strike
 
@@ -153,3 +153,16 @@ def test_the_queue_of_a_goroutine_is_kept_at_a_restart(run, peer, port, aside, o
     peer.send(association, b"the end")
     peer.await_last(b"the end")
     assert set(sent) <= set(aside.in_doubt())
+
+
+def test_a_goroutine_that_waits_does_not_finish_the_message_of_another(run, peer, port, aside, obedient, monkeypatch):
+    monkeypatch.setenv("OBEDIENT_WAITS_FOR_EVER", "yes")
+    program, association = run(obedient, *BY_REST, "--drain-for", 0.5, "--finish-within", 0.1), peer.connect(port)
+    peer.send(association, b"second reader")
+    peer.await_messages(1)
+    peer.send(association, b"hold")
+    program.await_saying("holding")
+    peer.send(association, b"echo")
+    peer.await_messages(2)
+    program.stop()
+    assert b"hold" in aside.payloads()

@@ -4,7 +4,8 @@ import os
 import select
 import signal
 
-from lab import TIMEOUT_S, eventually
+import pytest
+from lab import BY_CALL, BY_ECHO, TIMEOUT_S, eventually
 from test_commits import answers_of_a_successor
 
 
@@ -48,3 +49,17 @@ def test_the_children_of_the_program_die_with_the_sidecar(run):
     child = os.pidfd_open(int(program.await_saying("child")[0]))
     program.kill()
     assert select.select([child], [], [], TIMEOUT_S)[0]
+
+
+@pytest.mark.parametrize("contract, is_in_doubt", [(BY_CALL, True), (BY_ECHO, False)], ids=["call", "answer"])
+def test_the_export_has_its_open_reads_though_no_successor_has_come(run, peer, port, aside, contract, is_in_doubt):
+    """A request that a successor would still be given again is not in doubt."""
+    sent = [b"%d" % number for number in range(3000)]
+    program = run("ours = listening().accept()[0]\nwhile ours.recv(100): ours.send(b'trying')", *contract)
+    association = peer.connect(port)
+    for each in sent:
+        peer.send(association, each)
+    peer.await_messages(len(sent))
+    program.kill()
+    program.wait()
+    assert aside.in_doubt() == sent * is_in_doubt

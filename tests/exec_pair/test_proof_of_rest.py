@@ -159,3 +159,8 @@ def test_a_program_that_keeps_messages_for_a_peer_without_room_does_not_rest(run
     time.sleep(1.5)  # for a rest that must not come
     program.crash()
     assert aside.payloads() == [b"answered"]
+
+
+def test_the_log_says_so_if_a_program_never_rests(run, peer, port):
+    program = start_with_one_read(run, peer, port, WAITS % "pass")
+    eventually(lambda: "has not been at rest" in program.log())

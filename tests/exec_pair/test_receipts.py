@@ -260,3 +260,17 @@ select.select([ours, sys.stdin], [], []); done(read); ours.recv(100)
 def test_a_contract_that_makes_no_sense_is_refused(name, gateway, options):
     done = subprocess.run([BIN / "hitless", "exec", "-a", name, *gateway, *options, "--", "true"], capture_output=True)
     assert done.returncode == 125 and b"--answer-key" in done.stderr
+
+
+def test_a_late_receipt_for_a_predecessors_read_finishes_none_of_the_successors(run, peer, port, aside):
+    text = "ours = listening().accept()[0]; ours.recv(100); %s; say('read', last_read()); ours.send(b'.'); ours.recv(1)"
+    first, association = run(text % "pass", *BY_CALL), peer.connect(port)
+    peer.send(association, b"first")
+    name = first.await_saying("read")[0]
+    peer.await_messages(1)
+    first.crash()
+    second = run(text % f"done({name})", *BY_CALL)
+    peer.send(association, b"second")
+    peer.await_messages(2)
+    second.crash()
+    assert aside.payloads() == [b"first", b"second"]

@@ -74,6 +74,26 @@ class MailboxCommands {
     return {.body = reply.dump()};
   }
 
+  // {"after": VERSION}. The reply has that as the next request needs it, and some entries.
+  AdminReply ListLeftTable(const Body& body) {
+    const auto page = daemon_.OnLoop([&daemon = daemon_, application = body.at("application").get<std::string>(),
+                                      after = body.at("after").get<uint64_t>()] {
+      std::optional<std::pair<uint64_t, Bytes>> next;
+      const mailbox::RetainedReads* const reads = daemon.gateway().node().server().RetainedOf(application);
+      const mailbox::Table* const table = reads ? reads->TableLeftBehind() : nullptr;
+      if (!table) return next;
+      Bytes entries;
+      const uint64_t reached = table->Pack(after, {}, entries);
+      next.emplace(reached, std::move(entries));
+      return next;
+    });
+    if (!page) return AdminReply::Error(409, "the gateway's loop does not respond");
+    if (!*page) return AdminReply::Error(409, "a program has begun meanwhile, or this node is not the primary");
+    const auto& [after, entries] = **page;
+    const std::string encoded = absl::Base64Escape(std::string(entries.begin(), entries.end()));
+    return {.body = Body{{"after", after}, {"entries", encoded}}.dump()};
+  }
+
   AdminReply DropRetained(const Body& body) {
     const auto application = body.at("application").get<std::string>();
     return ChangeSafely(daemon_, [application, asked = BlocksIn(body)](node::Node& node) {
@@ -173,6 +193,7 @@ class MailboxCommands {
     uint32_t run_at_work = 0;
     bool may_have_ended = false;  // that run
     bool has_paused_reader = false;
+    bool has_table_left = false;
   };
 
   static Blocks BlocksIn(const Body& body) {
@@ -184,7 +205,8 @@ class MailboxCommands {
             reads.moved(),
             reads.RunAtWork(),
             reads.may_have_ended(),
-            !reads.PausedOwners().empty()};
+            !reads.PausedOwners().empty(),
+            reads.TableLeftBehind() != nullptr};
   }
   static Body BodyOf(Blocks rest) {
     return {{"after", rest.after.value},
@@ -193,6 +215,7 @@ class MailboxCommands {
             {"run_at_work", rest.run_at_work},
             {"may_have_ended", rest.may_have_ended},
             {"has_paused_reader", rest.has_paused_reader},
+            {"has_table_left", rest.has_table_left},
             {"blocks", Body::array()}};
   }
   static AdminReply NotServed() { return AdminReply::Error(409, "this node is not the primary"); }
@@ -233,6 +256,7 @@ void AddMailboxCommands(AdminServer& server, Daemon& daemon) {
   add("/mailbox/skip", &MailboxCommands::Skip);
   add("/mailbox/import", &MailboxCommands::Import);
   add("/mailbox/list-retained", &MailboxCommands::ListRetained);
+  add("/mailbox/list-left-table", &MailboxCommands::ListLeftTable);
   add("/mailbox/drop-retained", &MailboxCommands::DropRetained);
   add("/mailbox/drop-archived", &MailboxCommands::DropArchived);
   server.AddQuery(kArchivePath, [&daemon](const AdminRequest& request) { return daemon.archivist().Answer(request); });

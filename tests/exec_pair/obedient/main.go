@@ -46,6 +46,11 @@ func obey(conn fork.Conn, message string) {
 	case "exit":
 		conn.Write([]byte("goodbye"))
 		os.Exit(0)
+	case "second reader":
+		go serve(conn)
+	case "hold":
+		say("holding")
+		time.Sleep(time.Hour)
 	case "panic":
 		panic("as asked")
 	}
@@ -78,7 +83,11 @@ func main() {
 	}
 	listener := fork.Listen(port)
 	say("rto", listener.RtoInfo())
+	var timeoutUs int64 = 100000
+	if os.Getenv("OBEDIENT_WAITS_FOR_EVER") != "" {
+		timeoutUs = 0
+	}
 	for {
-		go serve(listener.Accept(syscall.Timeval{Usec: 100000}))
+		go serve(listener.Accept(syscall.Timeval{Usec: timeoutUs}))
 	}
 }

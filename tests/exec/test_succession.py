@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import select
 import signal
+import socket
 import sys
 import time
 

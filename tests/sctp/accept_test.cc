@@ -188,6 +188,23 @@ TEST_P(Accept, CookieStaysDeadWhenItsTombstoneIsForgotten) {
   EXPECT_EQ(gateway.store().tombstones().oldest_first().size(), Tombstones::kLimit);
 }
 
+TEST_P(Accept, InitThatIsRepeatedAfterItsTombstoneIsForgottenGetsAnotherTag) {
+  Connect();
+  const VerificationTag first = peer.gateway_tag;
+  peer.Send(peer.Plain(kAbort));
+  ScriptedPeer other(gateway);
+  other.port = 6000;
+  for (size_t i = 0; i < Tombstones::kLimit; ++i) {
+    gateway.Advance(1us);
+    other.Connect();
+    other.Send(other.Plain(kAbort));
+  }
+  MaybeHandOver();
+  peer.Take();
+  Connect();
+  EXPECT_NE(peer.gateway_tag, first);
+}
+
 TEST_P(Accept, ForgottenTombstoneSparesTheCookiesThatWaitedBehindItsOwn) {
   MaybeHandOver();
   ScriptedPeer ahead(gateway);

@@ -29,6 +29,20 @@ TEST_P(Dialing, HandshakeKeepsItsTagThroughEveryStep) {
   EXPECT_EQ(gateway.counters.dials, 1u);
 }
 
+TEST_P(Dialing, PeerThatRestartsStaysWithItsDiallerThoughAnotherListensOnThatPort) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.Send(peer.Plain(kCookieAck));
+  gateway.config.listeners.push_back({.port = gateway.config.dials[0].local_port, .application = "listener"});
+  MaybeHandOver();
+  peer.Take();
+  peer.tag = peer.tag.next();
+  peer.Connect();
+  ASSERT_EQ(inbox().ups.size(), 2u);
+  EXPECT_EQ(inbox().last_application, "dialer");
+}
+
 TEST_P(Dialing, PrimaryThatMayHaveASuccessorEchoesOnlyToAPeerThatHasNoAssociation) {
   gateway.engine().SetUnrivalledUntil(gateway.now());
   StartDialing();

@@ -38,6 +38,7 @@ class Acceptor {
   };
 
   const Tcb* FindExisting(const Identity& identity, const Offer& offer) const;
+  std::optional<Owner> FindDialler(const Identity& identity, const Offer& offer, const Tcb* existing) const;
   std::optional<Owner> FindOwner(const Identity& identity, const Offer& offer, const Tcb* existing,
                                  const IpAddress& written_to) const;
   bool HasRoom() const;

@@ -18,6 +18,20 @@ const Tcb* Acceptor::FindExisting(const Identity& identity, const Offer& offer) 
   return nullptr;
 }
 
+// A link that an application has dialled stays its own if the peer opens it anew, whoever listens on that port.
+std::optional<Acceptor::Owner> Acceptor::FindDialler(const Identity& identity, const Offer& offer,
+                                                     const Tcb* existing) const {
+  if (existing && existing->connect_context != 0)
+    return Owner{existing->application, existing->group, existing->local_addresses};
+  for (const Dial& dial : context_.config.dials) {
+    if (dial.local_port == identity.local_port && dial.port == identity.peer_port &&
+        dial.transport == identity.transport && absl::c_linear_search(dial.addresses, offer.addresses.front())) {
+      return Owner{dial.application, dial.group, dial.local_addresses};
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Acceptor::Owner> Acceptor::FindOwner(const Identity& identity, const Offer& offer, const Tcb* existing,
                                                    const IpAddress& written_to) const {
   if (existing && !existing->is_up()) return Owner{existing->application, existing->group};
@@ -28,6 +42,8 @@ std::optional<Acceptor::Owner> Acceptor::FindOwner(const Identity& identity, con
     return ordered != orders.end() && ordered->second.application == application;
   };
   const auto owner_of = [&](const auto& entry) {
+    const std::optional<Owner> dialler = FindDialler(identity, offer, existing);
+    if (dialler && dialler->application != entry.application) return *dialler;
     return Owner{entry.application,
                  is_ordered_by(entry.application) ? ordered->second.tuning.AppliedTo(entry.group) : entry.group,
                  entry.local_addresses};

@@ -48,7 +48,10 @@ Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const Pe
 
 void Proposal::DeriveFrom(const Store& store, const Incoming& init, Bytes& scratch) {
   scratch.clear();
-  Encoder{scratch}(init.endpoint(), init.route.remote_udp_port);
+  // A tombstone tells that a tag was used. By the time it is forgotten, this count has changed, so a peer that repeats
+  // its INIT after each boot never gets the same tag twice, and its messages never the same names.
+  const uint64_t closes = store.next_id().value - store.table().size();
+  Encoder{scratch}(init.endpoint(), init.route.remote_udp_port, closes / Tombstones::kLimit);
   const Digest digest =
       Hmac(HmacAlgorithm::kSha256, store.secret(), {AsBytes("tag"), scratch, init.chunks.front().value()});
   TakeIfUnused(store, {wire::Load32(digest, 0)}, {wire::Load32(digest, sizeof(uint32_t))}, *this);

@@ -49,7 +49,10 @@ void Tune(int socket, Party party) {
   // A takeover's backlog arrives on a connection that has been idle. This makes room for it, so that the kernel
   // acknowledges it without waiting for us to read. SO_RCVBUF would do that too, but keep the buffer from growing.
   for (const int low_water_mark : {1 << 20, 1}) SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, low_water_mark);
-  if (party != Party::kMate) return;
+  // An application is written to all the time, so no keepalive is ever sent. The connections of a machine that has
+  // vanished would then keep its successor's out for a quarter of an hour.
+  constexpr int kLongestUnacknowledgedMs = 5000;
+  if (party != Party::kMate) return void(SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kLongestUnacknowledgedMs));
   // While the log moves to a new connection, one lost segment of the handshake stalls every association for a
   // retransmission timeout. That is 200 ms, unless the kernel (6.15 and later) can be asked for less.
   constexpr int kRtoMinUs = 45, kDelayedAckMaxUs = 46;  // TCP_RTO_MIN_US, TCP_DELACK_MAX_US

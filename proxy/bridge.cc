@@ -311,10 +311,10 @@ Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
     return Flow::kOwed;
   }
   const Succession::Return kind = succession_.JudgeReturned(message);
-  const bool is_about_ue = kind == Succession::Return::kAboutUe;
+  const bool is_of_former = kind == Succession::Return::kOfFormerBackend;
   if (kind == Succession::Return::kReplayed) return Flow::kUpkeep;
   // One that has lost its stream could be overtaken on the next backend.
-  if (!is_unsent || is_about_ue || backend_.merges_streams)
+  if (!is_unsent || is_of_former || backend_.merges_streams)
     return List(message, NameOf(tsn), is_unsent ? Reason::kUnread : Reason::kInDoubt);
   if (Lacks(HasRoomInTable())) return Flow::kWaits;
   message.name.tsn = tsn;

@@ -139,6 +139,7 @@ class Bridge final : private Succession::Ends {
   Instant backend_opened_at() const override { return backend_.opened_at; }
   bool has_peer() const override { return peer_.is_up(); }
   bool keeps_peer() const override { return peer_.is_up() && ending_ == exec::Ending::kNone; }
+  void Owe(client::Message message) override;
   void MoveAgain() override;
   const std::deque<client::Event>& waiting_from_peer() const override { return peer_.waiting; }
   std::pair<uint16_t, uint16_t> ports() const override;

@@ -141,6 +141,12 @@ void Bridge::Move() {
   succession_.BeginMove();
 }
 
+void Bridge::Owe(client::Message message) {
+  if (owed_.contains(message.name.tsn)) return;
+  owed_.Put({.peer = peer_.id, .message = std::move(message), .leg = UINT64_MAX, .since = shared_.clock.second()});
+  owed_from_ = 0;
+}
+
 void Bridge::MoveAgain() {
   if (backend_.id == 0) return succession_.BeginMove();
   if (leaving_ != Leaving::kNo || !backend_.is_up()) return;

@@ -9,23 +9,35 @@ using exec::Party;
 
 constexpr Duration kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
-constexpr size_t kLargestReset = 256 * kKiB;
 const Bytes kProbeAnswer = ProbeMessage(/*is_answer=*/true);
 
 }  // namespace
 
+Succession::~Succession() {
+  shared_.radio_nodes.Remove(*this);
+  ForgetUes();
+}
+
+void Succession::ForgetUes() {
+  if (followed_peer_ != 0) shared_.followed_ues.Forget(std::exchange(followed_peer_, 0));
+}
+
 void Succession::OnLoaded(bool has_lost_backend) {
   transcript_ = exec::Transcript::Restore(saved_transcript_);
   for (const exec::Seniority& each : transcript_.seniorities()) shared_.moment = std::max(shared_.moment, each.moment);
-  if (reset_) reset_->progress() = saved_progress_;
+  if (hides_restart_) transcript_.AssumeRestated();
+  if (reset_) {
+    reset_->progress() = saved_progress_;
+    shared_.followed_ues.Claim(followed_peer_ = ends_.peer(), *reset_);
+  }
   shared_.radio_nodes.Enter(*this, transcript_);
   SetMoving(has_lost_backend || (replay_ && !replay_->done()));
 }
 
 exec::Protocol Succession::ProtocolOf(const client::Message& message) const {
-  if (message.payload_protocol == 0 && transcript_.protocol() != exec::Protocol::kNone) return transcript_.protocol();
   const auto [listeners_port, backends_port] = ends_.ports();
-  return exec::Recognize(message.payload, message.payload_protocol, listeners_port, backends_port);
+  return exec::Recognize(message.payload, message.payload_protocol, listeners_port, backends_port,
+                         transcript_.protocol());
 }
 
 bool Succession::TakeChanged() {
@@ -35,6 +47,7 @@ bool Succession::TakeChanged() {
 
 void Succession::PrepareToSave() {
   saved_transcript_ = transcript_.Save();
+  hides_restart_ = transcript_.standing().restates();
   if (reset_) saved_progress_ = reset_->progress();
 }
 
@@ -42,6 +55,7 @@ void Succession::Observe(Party from, const client::Message& message) {
   const exec::Transcript::Observation observation = transcript_.Observe(
       ProtocolOf(message), from, message.payload, message.payload_protocol, message.stream, ++shared_.moment);
   if (!observation.has_changed) return;
+  if (from == Party::kPeer) transcript_.NoteTsn(message.payload, message.name.tsn);
   is_changed_ = true;
   shared_.radio_nodes.Enter(*this, transcript_);
 }
@@ -71,16 +85,25 @@ bool Succession::HoldsBack(const client::Message& message) const {
   return ends_.has_peer() && ends_.waiting_from_peer().size() <= exec::Reset::kMostWaiting;
 }
 
+// A replay may have to outlast much traffic, for an answer that never comes.
+bool Succession::MayChangeReplay(const client::Message& message) const {
+  return replay_->watches_traffic() ||
+         exec::Classify(ProtocolOf(message), message.payload).kind != exec::Move::Kind::kOther;
+}
+
 Succession::Admission Succession::Admit(client::Message& message) {
   if (reset_) {
     using enum exec::Reset::Fate;
     const exec::Reset::Fate fate = reset_->Judge(message.payload, message.stream, message.name.tsn);
     if (reset_->has_due()) ends_.WakeAt(shared_.now);
+    if (reset_->is_ignored()) shared_.followed_ues.Note(followed_peer_ = ends_.peer(), *reset_);
     if (fate != kDelivered) return fate == kOurs ? Admission::kIsOurs : Admission::kVoid;
   }
+  if (own_requests_ && own_requests_->IsAnothersAnswer(message.payload, message.name.tsn)) return Admission::kVoid;
   if (replay_) {
+    is_changed_ |= MayChangeReplay(message);
+    if (replay_->TakeAnswerToNews(message.payload)) return Admission::kIsOurs;
     replay_->OnArriving(message.payload);
-    is_changed_ = true;
   }
   Observe(Party::kPeer, message);
   return Admission::kPasses;
@@ -91,17 +114,21 @@ bool Succession::OnWritten(client::Message& message, bool is_backend_left) {
     EndProbe();
     return false;
   }
-  if (hides_restart_) exec::SetWatchdogsOriginState(message.payload, transcript_.origin_state());
+  transcript_.standing().Restate(message.payload);
   if (replay_) {
     using enum exec::Replay::Treatment;
-    is_changed_ = true;
+    is_changed_ |= MayChangeReplay(message);
     const exec::Replay::Treatment treatment =
         replay_->OnWritten(message.payload, message.payload_protocol, message.stream);
     const bool keeps_state = shared_.settings.on_move == OnMove::kKeep;
     if (treatment == kFailed && !is_backend_left) OnRejected();
     if (treatment == kChanged && !keeps_state)
       ends_.GiveUp("its new backend serves other identities or areas than it was told");
-    if (treatment != kPass) return false;
+    if (treatment != kPass) {
+      transcript_.OnWithheld(message.payload, keeps_state);
+      if (ends_.keeps_peer() && exec::IsRan(transcript_.protocol())) SendToPeer(replay_->TakeNews());
+      return false;
+    }
   }
   return !is_backend_left || !IsRoutingNews(ProtocolOf(message), message.payload) || !Defer(message);
 }
@@ -126,7 +153,10 @@ bool Succession::Defer(const client::Message& news) {
   return true;
 }
 
-void Succession::OnSendingToPeer(const client::Message& message) { Observe(Party::kProgram, message); }
+void Succession::OnSendingToPeer(const client::Message& message) {
+  if (own_requests_) own_requests_->OnWritten(message.payload);
+  Observe(Party::kProgram, message);
+}
 
 void Succession::SendToPeer(std::vector<exec::Letter> letters) {
   if (letters.empty()) return;
@@ -139,14 +169,15 @@ void Succession::SendToPeer(std::vector<exec::Letter> letters) {
   }
 }
 
-// The answer to a watchdog is for the backend that has asked.
+// An answer is for the backend that has asked, unless the backends share their state.
 Succession::Return Succession::JudgeReturned(const client::Message& message) const {
   const exec::Protocol protocol = ProtocolOf(message);
   if (exec::IsRan(protocol) && exec::UeConnectionOf(protocol, message.payload).role != exec::UeConnection::Role::kNone)
-    return Return::kAboutUe;
-  const bool answers_watchdog = exec::IsHeartbeat(protocol, message.payload) &&
-                                exec::ErrandOf(protocol, message.payload) == exec::Errand::kAnswer;
-  return IsTranscribed(message) || answers_watchdog ? Return::kReplayed : Return::kTraffic;
+    return Return::kOfFormerBackend;
+  if (IsTranscribed(message)) return Return::kReplayed;
+  if (exec::ErrandOf(protocol, message.payload) != exec::Errand::kAnswer) return Return::kTraffic;
+  const bool is_of_use = shared_.settings.on_move == OnMove::kKeep && !exec::IsHeartbeat(protocol, message.payload);
+  return is_of_use ? Return::kTraffic : Return::kOfFormerBackend;
 }
 
 // A session ends with its association, and a peer that begins another is told anew how things stand.
@@ -173,7 +204,10 @@ const char* Succession::WhyNoMove() const {
   const auto is_backends = [](const exec::Step& step) {
     return step.asker == Party::kProgram && step.effect == exec::Move::Effect::kOpen;
   };
-  const bool has_opening = !transcript_.steps().empty() && std::ranges::none_of(transcript_.steps(), is_backends);
+  // An ASP or an IPSP sends its ASP Up on an association that it has accepted too (RFC 4666, 1.4.8 and 4.3.4.1.2).
+  const bool opens_unasked = transcript_.protocol() == exec::Protocol::kM3ua;
+  const bool has_opening =
+      !transcript_.steps().empty() && (opens_unasked || std::ranges::none_of(transcript_.steps(), is_backends));
   const bool needs_none = shared_.settings.on_move == OnMove::kKeep && transcript_.protocol() == exec::Protocol::kNone;
   if (transcript_.overflowed() || (!has_opening && !needs_none))
     return "its backend has gone, and it has no opening exchange that can be replayed";
@@ -202,9 +236,18 @@ void Succession::BeginMove() {
   is_changed_ = true;
   must_move_ = false;
   if (transcript_.steps().empty()) return;
-  replay_.emplace(transcript_);
+  if (transcript_.protocol() == exec::Protocol::kDiameter)
+    own_requests_.emplace(/*keeps_state=*/shared_.settings.on_move == OnMove::kKeep);
+  replay_.emplace(transcript_, /*first_owed=*/0);
+  for (auto& [tsn, letter] : transcript_.OpenRequests())
+    ends_.Owe({.payload = std::move(letter.payload),
+               .stream = letter.stream,
+               .payload_protocol = letter.payload_protocol,
+               .name = {.tsn = tsn}});
   if (!NeedsReset()) return;
-  reset_.emplace(transcript_.protocol(), transcript_);
+  ForgetUes();
+  const uint32_t number = reset_ ? reset_->progress().number + 1 : 1;
+  reset_.emplace(transcript_.protocol(), transcript_).progress().number = number;
   last_sends_in_.reset();
   for (const client::Event& event : ends_.waiting_from_peer()) {
     if (const auto* const message = event.As<client::Message>()) OnArrival(*message);
@@ -274,8 +317,7 @@ void Succession::StepReset() {
   if (is_inspecting_ && !reset_->is_awaited()) is_inspecting_ = !shared_.batch.Inspect(ends_.peer());
   if (is_inspecting_) ends_.WakeAt(shared_.now + kLookAgain);
   if (reset_->failure()) ends_.GiveUp(fmt::format("it {}", reset_->failure()));
-  if (reset_->is_ignored() && EncodedSize(*reset_) > kLargestReset)
-    ends_.GiveUp("it has ignored a Reset, and has too many UEs to be followed");
+  if (!reset_->is_ignored()) ForgetUes();
 }
 
 // An association that has joined a radio node's session is replayed behind the one that has opened it.
@@ -319,9 +361,6 @@ void Succession::Step() {
     return;
   released_at_ = released_at_.value_or(shared_.now);
   was_rejected_ = false;
-  // A new Origin-State-Id tells a Diameter peer that the sessions are gone. A relay has none.
-  hides_restart_ =
-      transcript_.origin_state() != 0 && (shared_.settings.on_move == OnMove::kKeep || replay_->is_of_relay());
   if (!ends_.IsPast(*released_at_ + kAnnouncementsFollowWithin) || !has_room) return;
   replay_->EndQuiet();
   SendToPeer(replay_->TakeNews());

@@ -1,8 +1,10 @@
 #pragma once
 
 #include "proxy/batch.h"
+#include "proxy/followed_ues.h"
 #include "proxy/settings.h"
 #include "replay/contract.h"
+#include "replay/own_requests.h"
 #include "replay/radio_nodes.h"
 #include "replay/registration_order.h"
 #include "replay/reset.h"
@@ -26,6 +28,7 @@ class Succession {
     Instant progressed_at = kLongAgo;           // when one of those last got a leg, or finished its replay
     uint64_t moment = 0;                        // see exec::Seniority
     exec::RadioNodes<Succession> radio_nodes;
+    FollowedUes followed_ues{batch};
     std::vector<Association> woken;  // Another association of its node has made a step due for each of these peers.
   };
 
@@ -44,7 +47,9 @@ class Succession {
     virtual void SendOwnToBackend(exec::Letter letter) = 0;
     virtual void SendOwnToPeer(exec::Letter letter) = 0;
     virtual void GiveUp(std::string_view why) = 0;  // The peer is shut down.
-    virtual void MoveAgain() = 0;                   // It leaves its backend in order, if it has one. BeginMove follows.
+    // The next backend is to be given this message of the peer's, in its place among those that are owed.
+    virtual void Owe(client::Message message) = 0;
+    virtual void MoveAgain() = 0;  // It leaves its backend in order, if it has one. BeginMove follows.
     virtual void WakeAt(Instant at) = 0;
     virtual bool IsPast(Instant deadline) = 0;  // If not, the bridge wakes then.
 
@@ -55,19 +60,19 @@ class Succession {
   // What becomes of one of the peer's messages.
   enum class Admission : uint8_t {
     kPasses,
-    kVoid,    // A Reset has ended what it is about.
+    kVoid,    // A Reset has ended what it is about, or it answers a former backend.
     kIsOurs,  // It answers the proxy's own request.
   };
   // What becomes of a message that a backend's leg has given back.
   enum class Return : uint8_t {
-    kReplayed,  // The next backend gets what still counts of it, by the replay.
-    kAboutUe,   // It names a UE's connection, which the next backend does not have.
+    kReplayed,         // The next backend gets what still counts of it, by the replay.
+    kOfFormerBackend,  // It names a UE's connection or a request, which the next backend does not have.
     kTraffic,
   };
 
   Succession(Shared& shared, Ends& ends) : shared_(shared), ends_(ends) {}
   Succession(const Succession&) = delete;
-  ~Succession() { shared_.radio_nodes.Remove(*this); }
+  ~Succession();
   void OnLoaded(bool has_lost_backend);
   // Returns whether the stored fields have changed since the last call.
   bool TakeChanged();
@@ -116,6 +121,8 @@ class Succession {
   bool Defer(const client::Message& news);  // Returns false if it cannot.
   bool NeedsReset() const;
   bool is_flushing() const { return reset_ && reset_->is_flushing(); }
+  bool MayChangeReplay(const client::Message& message) const;
+  void ForgetUes();
   void StepReset();
   void AdvanceResets();
   std::optional<bool> IsConfirmed();
@@ -125,7 +132,7 @@ class Succession {
   Ends& ends_;
 
   // These are in the table.
-  bool hides_restart_ = false;
+  bool hides_restart_ = false;  // only for version 3.0.0, which has no Standing
   Bytes saved_transcript_;
   std::optional<exec::Replay> replay_;
   std::optional<exec::Reset> reset_;
@@ -133,7 +140,9 @@ class Succession {
   std::vector<exec::Letter> audits_;  // for the next backend
 
   exec::Transcript transcript_;
+  std::optional<exec::OwnRequests> own_requests_;  // from a move until the next takeover
   bool is_changed_ = false;
+  Association followed_peer_ = 0;  // once FollowedUes may have entries for it
   std::optional<Instant> replayed_at_;
   std::optional<Instant> released_at_;  // for the peer's messages, after a replay
   bool must_move_ = false;              // Another association of its radio node has.

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -24,6 +26,14 @@ ByteView FindAvp(ByteView message, uint32_t code, std::optional<uint32_t> value 
     if (!value || NumberAt(message, at + 8, 4) == value) return message.subspan(at, size);
   }
   return {};
+}
+
+// 5.6.4: an identity is a domain name, whose case does not count.
+Name NameIn(ByteView message, uint32_t code) {
+  const ByteView avp = FindAvp(message, code);
+  if (avp.empty()) return {code};
+  const std::string name = absl::AsciiStrToLower({reinterpret_cast<const char*>(avp.data()) + 8, avp.size() - 8});
+  return {code, Crc32c(AsBytes(name))};
 }
 
 bool ReportsSuccess(ByteView message) { return NumberAt(FindAvp(message, kResultCode), 8, 4) / 1000 == 2; }
@@ -74,6 +84,12 @@ void SetHopByHop(Bytes& message, uint32_t identifier) { SetWord(message, kIdenti
 
 uint32_t EndToEndOf(ByteView message) { return NumberAt(message, kIdentifiersAt + 4, 4); }
 
+uint32_t SessionOf(ByteView message) {
+  constexpr uint32_t kSessionId = 263;
+  const ByteView avp = FindAvp(message, kSessionId);
+  return avp.empty() ? 0 : Crc32c(avp.subspan(8));
+}
+
 uint64_t IdentityOfRequest(ByteView request) {
   return uint64_t{EndToEndOf(request)} << 32 | Crc32c(FindAvp(request, kOriginHost));
 }
@@ -89,8 +105,15 @@ bool IsOfRelay(ByteView capabilities) {
          !FindAvp(capabilities, kAcctApplicationId, kRelayApplication).empty();
 }
 
-void SetWatchdogsOriginState(Bytes& message, uint32_t state) {
-  if (NumberAt(message, 5, 3) != kDeviceWatchdog) return;
+Name OriginHostOf(ByteView message) { return NameIn(message, kOriginHost); }
+
+std::vector<Name> NamesInDiameter(ByteView message) {
+  if (NumberAt(message, 5, 3) != kCapabilitiesExchange || ClassifyDiameter(message).kind == Move::Kind::kOther)
+    return {};
+  return {NameIn(message, kOriginHost), NameIn(message, kOriginRealm)};
+}
+
+void SetOriginState(Bytes& message, uint32_t state) {
   const ByteView avp = FindAvp(message, kOriginStateId);
   if (avp.size() == 12) SetWord(message, avp.data() - message.data() + 8, state);
 }

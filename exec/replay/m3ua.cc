@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "replay/protocol.h"
 
 // RFC 4666. The keys are routing contexts, but for those of destinations.
@@ -170,6 +171,34 @@ Move ClassifyM3ua(ByteView message) {
     if (code == procedure.answer) return move(is_refused ? kRejection : kAcceptance, procedure);
   }
   return {};
+}
+
+// A routing context is the other side's to give, or else is among the step's keys. The identifier of a lone routing key
+// is made to fit.
+uint64_t GistOf(Protocol protocol, ByteView request) {
+  constexpr uint32_t kInfoString = 0x0004;
+  if (protocol != Protocol::kM3ua || request.size() < kM3uaHeaderSize) return 0;
+  const bool has_lone_key = RoutingKeysIn(request).size() == 1;
+  Bytes gist;
+  EachParameter(request.subspan(kM3uaHeaderSize), [&](uint32_t tag, ByteView value) {
+    if (tag == kInfoString || tag == kRoutingContext) return;
+    if (tag != kRoutingKey) return AppendParameter(gist, tag, value);
+    EachParameter(value, [&](uint32_t inner_tag, ByteView inner) {
+      if (inner_tag != kRoutingContext && (inner_tag != kLocalKey || !has_lone_key))
+        AppendParameter(gist, inner_tag, inner);
+    });
+  });
+  return uint64_t{gist.size() + 1} << 32 | Crc32c(gist);
+}
+
+void ReaddressM3ua(ByteView request, Bytes& answer) {
+  const std::vector<uint32_t> asked = RoutingKeysIn(request);
+  const std::vector<ByteView> results = ValuesIn(answer, kRegistered, kRegistrationResult);
+  if (asked.size() != 1 || results.size() != 1) return;
+  EachParameter(results.front(), [&](uint32_t tag, ByteView value) {
+    if (tag == kLocalKey && value.size() == 4)
+      std::ranges::copy(InNetworkOrder(asked.front()), answer.begin() + (value.data() - answer.data()));
+  });
 }
 
 // 3.3.1: the point codes and the user's message. The routing context differs from link to link.

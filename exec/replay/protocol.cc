@@ -4,7 +4,8 @@
 
 namespace hitless::exec {
 
-Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port) {
+Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port,
+                   Protocol known) {
   constexpr std::pair<Protocol, uint32_t> kIdentifiers[] = {
       {Protocol::kM3ua, 3}, {Protocol::kS1ap, 18}, {Protocol::kDiameter, 46}, {Protocol::kNgap, 60}};
   constexpr uint32_t kUnreplayable[] = {
@@ -18,7 +19,7 @@ Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_por
     if (payload_protocol == identifier) return protocol;
   }
   if (std::ranges::binary_search(kUnreplayable, payload_protocol)) return Protocol::kUnreplayable;
-  if (payload_protocol != 0) return Protocol::kNone;
+  if (known != Protocol::kNone) return known;
   // A port may have been drawn by chance, so the message must be that protocol's opening, and of the right length.
   const auto is_on = [&](uint16_t port) { return port == one_port || port == other_port; };
   const auto opens = [&](Protocol protocol, size_t stated_size) {
@@ -71,8 +72,20 @@ bool IsHeartbeat(Protocol protocol, ByteView message) {
   return protocol == Protocol::kM3ua && (type == kBeat || type == kBeatAck) && !IsOpaqueTraffic(protocol, message);
 }
 
+std::vector<Name> NamesIn(Protocol protocol, ByteView message) {
+  if (IsRan(protocol)) return NamesInRan(protocol, message);
+  return protocol == Protocol::kDiameter ? NamesInDiameter(message) : std::vector<Name>();
+}
+
+uint32_t ChecksumOf(std::span<const Name> names) {
+  uint32_t sum = 0;
+  for (const Name& name : names) sum += name.checksum;
+  return sum;
+}
+
 void Readdress(Protocol protocol, ByteView request, Bytes& answer) {
   if (protocol == Protocol::kDiameter) ReaddressDiameter(request, answer);
+  if (protocol == Protocol::kM3ua) ReaddressM3ua(request, answer);
 }
 
 uint32_t NumberAt(ByteView bytes, size_t offset, size_t size) {

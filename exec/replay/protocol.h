@@ -62,9 +62,20 @@ struct Move {
   uint32_t state = 0;           // that any other announcement gives to its keys
 };
 
-// By the payload protocol identifier or, if that is zero, by an opening request. But for Diameter's, that counts only
-// on the protocol's well-known port.
-Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port);
+// The state that the program has last announced for some keys.
+struct Announced {
+  std::vector<uint32_t> keys;
+  uint32_t state = 0;
+
+  friend bool operator==(const Announced&, const Announced&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.keys, self.state); }
+};
+
+// By the payload protocol identifier. If that is none that we know, it is the protocol that is `known` for the
+// association, or else that of an opening request. But for Diameter's, that counts only on the protocol's well-known
+// port.
+Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port,
+                   Protocol known = Protocol::kNone);
 // Whether the identifier is that of a signaling protocol, each of whose messages stands alone.
 bool IsSignaling(uint32_t payload_protocol);
 Move Classify(Protocol protocol, ByteView message);
@@ -77,8 +88,22 @@ bool IsOpaqueTraffic(Protocol protocol, ByteView message);
 bool IsHeartbeat(Protocol protocol, ByteView message);
 // What a relay passes on unchanged of M3UA's DATA (RFC 4666, 3.3.1). Any other message has nothing.
 ByteView ProtocolDataOf(ByteView message);
+// A checksum of what an M3UA request asks for, such as its routing keys or its traffic mode. It leaves out what may
+// differ from run to run, and is never zero. Any other protocol's is zero.
+uint64_t GistOf(Protocol protocol, ByteView request);
 // Makes the answer to an earlier request fit a new one.
 void Readdress(Protocol protocol, ByteView request, Bytes& answer);
+
+// One element of what the sender of an opening or an update says that it is, or serves.
+struct Name {
+  uint32_t element = 0;
+  uint32_t checksum = 0;
+
+  friend bool operator==(const Name&, const Name&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.element, self.checksum); }
+};
+std::vector<Name> NamesIn(Protocol protocol, ByteView message);
+uint32_t ChecksumOf(std::span<const Name> names);  // It does not depend on their order.
 
 // The routing context that a signaling gateway has given to a routing key (RFC 4666, 3.6.2).
 struct Grant {
@@ -100,6 +125,9 @@ Bytes RequestWithout(std::span<const uint32_t> contexts, std::span<const uint32_
 Move ClassifyM3ua(ByteView message);
 Move ClassifyDiameter(ByteView message);
 Move ClassifyRan(Protocol protocol, ByteView message);
+std::vector<Name> NamesInDiameter(ByteView message);
+std::vector<Name> NamesInRan(Protocol protocol, ByteView message);
+void ReaddressM3ua(ByteView request, Bytes& answer);
 size_t StatedSizeOfRan(ByteView message);
 ByteView RanNodeOf(Protocol protocol, ByteView message);  // its global identifier, or nothing
 void ReaddressDiameter(ByteView request, Bytes& answer);
@@ -109,6 +137,7 @@ void MarkAsRepeated(Bytes& request);
 uint32_t HopByHopOf(ByteView message);  // An answer has that of its request (RFC 6733, 3).
 void SetHopByHop(Bytes& message, uint32_t identifier);
 uint32_t EndToEndOf(ByteView message);
+uint32_t SessionOf(ByteView message);  // a checksum of its Session-Id, or zero
 // That identifier, and in the lower half a checksum of the Origin-Host. A relay changes neither.
 uint64_t IdentityOfRequest(ByteView request);
 // RFC 6733, 5.5.
@@ -117,10 +146,14 @@ bool IsWatchdogRequest(ByteView message);
 uint32_t OriginStateOf(ByteView message);
 // Whether a capabilities message offers the relay application (2.4). A relay keeps no sessions.
 bool IsOfRelay(ByteView capabilities);
-// Changes only a watchdog or its answer, and only one that has a state.
-void SetWatchdogsOriginState(Bytes& message, uint32_t state);
+Name OriginHostOf(ByteView message);
+// Changes only a message that has a state.
+void SetOriginState(Bytes& message, uint32_t state);
 // What the peer that sent this capabilities request would answer to a watchdog, but for the identifiers.
 Bytes WatchdogAnswerOf(ByteView capabilities);
+
+// The gateway counts real TSNs from 2^32. A message that the operator feeds back has a lower one.
+inline bool IsFedBack(uint64_t tsn) { return tsn >> 32 == 0; }
 
 // A number in network order; zero if it lies beyond the end.
 uint32_t NumberAt(ByteView bytes, size_t offset, size_t size);

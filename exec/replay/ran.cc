@@ -19,7 +19,7 @@ struct Numbers {
   uint8_t setup, nodes_update, cores_update, error_indication, reset, overload_start, overload_stop;
   uint8_t initial_ue_message, ue_context_release;
   // Identifiers of information elements.
-  uint8_t global_node_id, cores_ue_id, nodes_ue_id, ue_ids, cause, reset_type;
+  uint8_t global_node_id, cores_ue_id, nodes_ue_id, ue_ids, cause, reset_type, capacity;
   std::array<uint8_t, 4> introduction;  // the node's identity and areas, and the core's
   uint8_t unspecified_cause;            // of the group "misc", encoded
 };
@@ -40,6 +40,7 @@ constexpr Numbers kNgap = {.payload_protocol = 60,
                            .ue_ids = 114,
                            .cause = 15,
                            .reset_type = 88,
+                           .capacity = 86,
                            .introduction = {27, 102, 96, 80},
                            .unspecified_cause = 0x8a};
 constexpr Numbers kS1ap = {.payload_protocol = 18,
@@ -58,10 +59,12 @@ constexpr Numbers kS1ap = {.payload_protocol = 18,
                            .ue_ids = 99,
                            .cause = 2,
                            .reset_type = 92,
+                           .capacity = 87,
                            .introduction = {59, 64, 105, 105},
                            .unspecified_cause = 0x44};
 
 constexpr size_t kLengthAt = 3;  // past the choice, the procedure code and the criticality
+constexpr uint32_t kServedGuamis = 96;
 constexpr uint8_t kReject = 0x00, kIgnore = 0x40;
 
 const Numbers& NumbersOf(Protocol protocol) { return protocol == Protocol::kS1ap ? kS1ap : kNgap; }
@@ -115,14 +118,22 @@ struct Element {
   Bytes value;
 };
 
-// An initiating message of under 128 bytes.
-Bytes Encode(uint8_t procedure, std::initializer_list<Element> elements) {
-  Bytes message = {0, procedure, kReject, 0, 0, 0, static_cast<uint8_t>(elements.size())};
+// X.691, 11.9, for less than 16 KiB.
+void AppendSized(Bytes& to, ByteView value) {
+  if (value.size() >= 0x80) to.push_back(static_cast<uint8_t>(0x80 | value.size() >> 8));
+  to.push_back(static_cast<uint8_t>(value.size()));
+  Append(to, value);
+}
+
+// An initiating message.
+Bytes Encode(uint8_t procedure, const std::vector<Element>& elements) {
+  Bytes body = {0, 0, static_cast<uint8_t>(elements.size())};
   for (const Element& each : elements) {
-    Append(message, Bytes{0, each.identifier, each.criticality, static_cast<uint8_t>(each.value.size())});
-    Append(message, each.value);
+    Append(body, Bytes{0, each.identifier, each.criticality});
+    AppendSized(body, each.value);
   }
-  message[kLengthAt] = static_cast<uint8_t>(message.size() - kLengthAt - 1);
+  Bytes message = {0, procedure, kReject};
+  AppendSized(message, body);
   return message;
 }
 
@@ -176,13 +187,39 @@ UeConnection UeConnectionOf(Protocol protocol, ByteView message) {
   return connection;
 }
 
-uint32_t IntroductionIn(Protocol protocol, ByteView message) {
-  uint32_t sum = 0;
-  if (!IsRan(protocol)) return sum;
+std::vector<Name> NamesInRan(Protocol protocol, ByteView message) {
+  std::vector<Name> names;
   EachElement(message, [&](uint32_t identifier, ByteView, ByteView value) {
-    if (std::ranges::count(NumbersOf(protocol).introduction, identifier) != 0) sum += Crc32c(value);
+    if (std::ranges::count(NumbersOf(protocol).introduction, identifier) != 0)
+      names.push_back({identifier, Crc32c(value)});
   });
-  return sum;
+  return names;
+}
+
+// TS 23.501, 5.21.2: a GUAMI that an AMF Status Indication has named stays unavailable until the core lists it again.
+std::vector<Announced> ReadinessIn(Protocol protocol, ByteView message) {
+  constexpr uint32_t kStatusIndication = 1, kAvailable = 0x100, kUnavailable = 0x101, kNoCapacity = 0x200;
+  const Numbers& numbers = NumbersOf(protocol);
+  if (!IsRan(protocol) || message.size() < 2) return {};
+  const bool is_ngap = protocol == Protocol::kNgap;
+  if (is_ngap && message[0] == 0 && message[1] == kStatusIndication) return {{{kServedGuamis}, kUnavailable}};
+  if (message[1] != (message[0] == 0 ? numbers.cores_update : numbers.setup)) return {};
+  std::vector<Announced> states;
+  if (is_ngap && !ValueOf(message, kServedGuamis).empty()) states.push_back({{kServedGuamis}, kAvailable});
+  if (const ByteView capacity = ValueOf(message, numbers.capacity); capacity.size() == 1)
+    states.push_back({{numbers.capacity}, kNoCapacity + capacity.front()});
+  return states;
+}
+
+// The criticalities are those of the Setup Response in NGAP, and "reject" in S1AP (TS 36.413, 9.1.8.10).
+Bytes UpdateFrom(Protocol protocol, ByteView setup_response, std::span<const uint32_t> elements) {
+  std::vector<Element> chosen;
+  EachElement(setup_response, [&](uint32_t identifier, ByteView element, ByteView value) {
+    if (std::ranges::count(elements, identifier) == 0) return;
+    const uint8_t criticality = protocol == Protocol::kNgap ? element[2] : kReject;
+    chosen.push_back({static_cast<uint8_t>(identifier), criticality, {value.begin(), value.end()}});
+  });
+  return Encode(NumbersOf(protocol).cores_update, chosen);
 }
 
 Bytes ResetOfAll(Protocol protocol) {

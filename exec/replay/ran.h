@@ -24,7 +24,10 @@ bool AnswersUpdate(const Move& move);
 Bytes OverloadStop(Protocol protocol);
 uint32_t PayloadProtocolOfRan(Protocol protocol);
 
-// A checksum of the identities and areas that the sender of a Setup or an update says it serves. Zero if it has none.
-uint32_t IntroductionIn(Protocol protocol, ByteView message);
+// What a core says in this message of its readiness for new UEs, but for an overload: its relative capacity, and
+// whether its GUAMIs are available. The key of each state is the element that sets it.
+std::vector<Announced> ReadinessIn(Protocol protocol, ByteView message);
+// The core's Configuration Update with those elements of its Setup Response.
+Bytes UpdateFrom(Protocol protocol, ByteView setup_response, std::span<const uint32_t> elements);
 
 }  // namespace hitless::exec

@@ -7,13 +7,17 @@
 
 namespace hitless::exec {
 
-Replay::Replay(const Transcript& transcript)
+Replay::Replay(const Transcript& transcript, uint64_t first_owed)
     : protocol_(transcript.protocol()),
-      introduction_(transcript.introduction()),
+      introduction_(transcript.standing().checksum()),
       peer_doubts_(transcript.leaves_doubts()),
       told_(transcript.announced()) {
   for (const Step& step : transcript.steps()) {
     Pending& pending = left_.emplace_back(Pending{step});
+    if (step.asker == Party::kPeer && step.mark > first_owed) {
+      pending.from_peer.clear();
+      continue;
+    }
     if (const std::vector<Grant> grants = transcript.GrantsOf(step); !grants.empty()) {
       pending.registers = true;
       Bytes& request = pending.from_peer.front().payload;
@@ -91,9 +95,29 @@ Replay::Treatment Replay::OnWritten(ByteView payload, uint32_t payload_protocol,
   is_of_relay_ |= protocol_ == Protocol::kDiameter && IsOfRelay(payload);
   const Treatment treatment = move.kind == Move::Kind::kRequest ? OnRequest(move, payload) : OnAnswer(move);
   Advance();
-  const uint32_t introduction = IntroductionIn(protocol_, payload);
+  const uint32_t introduction = ChecksumOf(NamesIn(protocol_, payload));
   const bool has_changed = introduction != 0 && introduction_ != 0 && introduction != introduction_;
-  return treatment == Treatment::kSwallow && has_changed ? Treatment::kChanged : treatment;
+  if (treatment != Treatment::kSwallow) return treatment;
+  if (is_answer) CorrectReadiness(payload);
+  return has_changed ? Treatment::kChanged : treatment;
+}
+
+// A core that is about to go may tell its radio nodes to send it no more UEs, and that outlives it.
+void Replay::CorrectReadiness(ByteView setup_response) {
+  std::vector<uint32_t> elements;
+  for (const Announced& state : ReadinessIn(protocol_, setup_response)) {
+    const auto told = std::ranges::find(told_, state.keys, &Announced::keys);
+    if (told != told_.end() && *told != state) elements.push_back(state.keys.front());
+  }
+  if (elements.empty()) return;
+  const Bytes& update = asked_again_.emplace_back(UpdateFrom(protocol_, setup_response, elements));
+  news_.push_back({std::move(elements), {update, PayloadProtocolOfRan(protocol_)}});
+}
+
+bool Replay::TakeAnswerToNews(ByteView payload) {
+  if (!IsRan(protocol_) || asked_again_.empty() || !AnswersUpdate(Classify(protocol_, payload))) return false;
+  return std::erase_if(asked_again_,
+                       [&](const Bytes& each) { return Classify(protocol_, each).effect == Move::Effect::kSet; }) != 0;
 }
 
 Replay::Treatment Replay::OnAnnouncement(const Move& move, Letter letter) {
@@ -107,17 +131,20 @@ Replay::Treatment Replay::OnAnnouncement(const Move& move, Letter letter) {
 
 std::vector<Letter> Replay::TakeNews() {
   std::vector<Letter> news;
-  if (quiet_ || !done()) return news;
+  if (!IsRan(protocol_) && (quiet_ || !done())) return news;
   for (auto& [keys, letter] : std::exchange(news_, {})) news.push_back(std::move(letter));
   return news;
 }
 
 Replay::Treatment Replay::OnRequest(const Move& move, ByteView payload) {
-  const auto step = std::ranges::find_if(left_, [&](const Step& each) {
+  const auto is_alike = [&](const Step& each) {
     return each.asker == Party::kProgram && each.procedure == move.procedure &&
            (move.keys.empty() || move.keys == each.keys);
-  });
-  if (step == left_.end()) return Treatment::kPass;
+  };
+  const uint64_t gist = GistOf(protocol_, payload);
+  const auto step = std::ranges::find_if(
+      left_, [&](const Step& each) { return is_alike(each) && (each.mark == gist || each.mark == 0); });
+  if (step == left_.end()) return std::ranges::any_of(left_, is_alike) ? Treatment::kFailed : Treatment::kPass;
   if (step->from_peer.empty()) {
     asked_again_.emplace_back(payload.begin(), payload.end());
   } else {

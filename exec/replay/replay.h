@@ -12,22 +12,27 @@ class Replay {
   enum class Treatment {
     kPass,
     kSwallow,
-    kFailed,   // the program has rejected what its predecessor accepted
+    kFailed,   // the program has rejected what its predecessor accepted, or asks for something else than that did
     kChanged,  // It serves other areas or identities than the peer was told. The message is swallowed all the same.
   };
 
   Replay() = default;  // to be decoded
-  explicit Replay(const Transcript& transcript);
+  // The open requests with a higher TSN than that are left out. Earlier messages are still to be given again, so the
+  // caller gives each request in its place among those.
+  explicit Replay(const Transcript& transcript, uint64_t first_owed = UINT64_MAX);
 
   // What the program is to read now.
   std::vector<Letter> TakeDue() { return std::exchange(due_, {}); }
   Treatment OnWritten(ByteView payload, uint32_t payload_protocol = 0, uint16_t stream = 0);
   // For each live message, before the program gets it.
   void OnArriving(Bytes& payload);
+  // The same, but earlier. Returns whether it answers an update among the news, which the program has not sent.
+  bool TakeAnswerToNews(ByteView payload);
   // From now on the program's announcements are news to the peer.
   void EndQuiet() { quiet_ = false; }
   // Once the quiet is over: the swallowed announcements of states that have lasted, unless the peer is known to have
-  // been told of them. To be told twice does it no harm.
+  // been told of them. To be told twice does it no harm. A radio node need not wait: it is told at once where the
+  // new core is readier, or less ready, than its predecessor said.
   std::vector<Letter> TakeNews();
 
   // Whether the program has shown that it is a Diameter relay.
@@ -38,6 +43,8 @@ class Replay {
   // a context in override mode, one that has left it would otherwise displace the one that stays, and then leave.
   bool MustFollow(const Replay& other) const;
   bool has_yet_to_unset() const { return std::ranges::count(left_, Move::Effect::kUnset, &Step::effect) != 0; }
+  // Whether traffic may still change it.
+  bool watches_traffic() const { return !done() || quiet_; }
   bool done() const { return left_.empty(); }
   bool has_due() const { return !due_.empty(); }
   // It will neither give, swallow nor change another message.
@@ -75,6 +82,7 @@ class Replay {
   Treatment OnAnnouncement(const Move& move, Letter letter);
   Treatment OnRequest(const Move& move, ByteView payload);
   Treatment OnAnswer(const Move& move);
+  void CorrectReadiness(ByteView setup_response);
   Treatment OnWatchdog(ByteView request);
 
   Protocol protocol_ = Protocol::kNone;

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace hitless::exec {
-namespace {
-
-// The gateway counts real TSNs from here. A message that the operator feeds back has a lower one.
-constexpr uint64_t kFirstTsn = uint64_t{1} << 32;
-
-}  // namespace
 
 Reset::Reset(Protocol protocol, const Transcript& transcript)
     : protocol_(protocol),
@@ -152,7 +146,7 @@ void Reset::OnOverdue(Transcript& transcript) {
 }
 
 void Reset::OnArrival(ByteView payload, uint64_t tsn) {
-  if (tsn < kFirstTsn || (stage_ == Stage::kDone && owed_ == 0 && progress_.probes_owed == 0)) return;
+  if (IsFedBack(tsn) || (stage_ == Stage::kDone && owed_ == 0 && progress_.probes_owed == 0)) return;
   if (is_awaited() && tsn > progress_.newest) {
     progress_.newest = tsn;
     watch_.has_spoken = true;
@@ -166,7 +160,7 @@ void Reset::OnArrival(ByteView payload, uint64_t tsn) {
   if (is_awaited() || tsn <= progress_.old_through) return;
   stage_ = Stage::kDone;
   void_through_ = tsn;
-  opened_.clear();
+  ForgetUes();
 }
 
 void Reset::OnAcknowledgement(uint64_t tsn) {
@@ -184,8 +178,9 @@ void Reset::OnAcknowledgement(uint64_t tsn) {
     return;
   }
   // The node has ended connections that the program still has, and only the association's end tells it so.
-  if (!opened_.empty()) failure_ = "has acknowledged the Reset only after it was taken to ignore it";
-  opened_.clear();
+  if (!opened_.empty() || !listed_.empty())
+    failure_ = "has acknowledged the Reset only after it was taken to ignore it";
+  ForgetUes();
   Finish();
 }
 
@@ -208,7 +203,7 @@ bool Reset::IsOfAwaitedUe(ByteView payload) const {
 }
 
 bool Reset::IsOurs(ByteView payload, uint64_t tsn) const {
-  if (tsn < kFirstTsn || tsn > std::max(last_acknowledgement_, progress_.last_answer)) return false;
+  if (IsFedBack(tsn) || tsn > std::max(last_acknowledgement_, progress_.last_answer)) return false;
   const Move move = Classify(protocol_, payload);
   if (move.kind == Move::Kind::kResetAcknowledge) return tsn <= last_acknowledgement_;
   return tsn <= progress_.last_answer && AnswersUpdate(move);
@@ -221,24 +216,35 @@ Reset::Fate Reset::Judge(Bytes& payload, uint16_t stream, uint64_t tsn) {
   if (tsn > void_through_) return Fate::kDelivered;
   const UeConnection connection = UeConnectionOf(protocol_, payload);
   if (connection.role != UeConnection::Role::kNone) {
-    if (tsn < kFirstTsn) return Fate::kRefused;
+    if (IsFedBack(tsn)) return Fate::kRefused;
     return is_ignored() && AdmitsThoughIgnored(connection, stream, tsn) ? Fate::kDelivered : Fate::kVoid;
   }
   // The peer's own Reset needs the program's answer, but may list old identifiers.
-  const bool is_old = !is_ignored() && tsn >= kFirstTsn;
+  const bool is_old = !is_ignored() && !IsFedBack(tsn);
   if (is_old && Classify(protocol_, payload).kind == Move::Kind::kReset) payload = ResetOfAll(protocol_);
   return Fate::kDelivered;
+}
+
+void Reset::ForgetUes() {
+  listed_.clear();
+  opened_.clear();
 }
 
 bool Reset::AdmitsThoughIgnored(const UeConnection& connection, uint16_t stream, uint64_t tsn) {
   using enum UeConnection::Role;
   if (connection.role == kOpens && tsn <= progress_.old_through) return false;
+  constexpr size_t kMostUes = 1 << 20, kLongestId = 5;
+  if (connection.nodes_id.size() > kLongestId) return false;
   const Bytes id(connection.nodes_id.begin(), connection.nodes_id.end());
-  const auto place = std::ranges::lower_bound(opened_, id);
-  const bool is_open = place != opened_.end() && *place == id;
-  if (connection.role == kOpens && !is_open) opened_.insert(place, id);
-  if (connection.role == kEnds && is_open) opened_.erase(place);
-  is_changed_ |= connection.role == (is_open ? kEnds : kOpens);
+  const bool is_listed = std::ranges::binary_search(listed_, id), is_open = is_listed || opened_.contains(id);
+  if (connection.role == kEnds && is_listed) {
+    listed_.erase(std::ranges::lower_bound(listed_, id));
+    is_changed_ = true;
+  } else if (connection.role == (is_open ? kEnds : kOpens)) {
+    is_open ? void(opened_.erase(id)) : void(opened_.insert(id));
+    ue_change_ = {id, !is_open};
+    if (opened_.size() > kMostUes) failure_ = "has ignored a Reset, and has too many UEs to be followed";
+  }
   if (is_open || connection.role == kOpens) return true;
   if (connection.role != kUses) return false;  // A complaint may be about a release of ours.
   if (std::optional<Bytes> release = ReleaseOf(protocol_, connection)) {

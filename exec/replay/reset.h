@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "replay/ran.h"
@@ -44,6 +45,12 @@ class Reset {
   // Whether the peer's SCTP has confirmed all that was sent to it, or nothing while the gateway has yet to say.
   using Inspection = absl::FunctionRef<std::optional<bool>()>;
 
+  // A connection of a node that ignores the Reset has begun or ended.
+  struct UeChange {
+    Bytes nodes_id;
+    bool is_open = false;
+  };
+
   // The values are stored.
   enum class Round : uint8_t {
     kFlush,        // The peer's SCTP gets the predecessor's sends.
@@ -73,10 +80,11 @@ class Reset {
     uint64_t newest = 0;           // of the peer's messages
     uint64_t old_through = 0;      // as far as is known yet
     uint64_t set_up_anew_at = 0;
+    uint32_t number = 0;  // among the association's Resets, for the proxy
 
     static void Fields(auto& self, auto&& visit) {
       visit(self.round, self.wait, self.leads, self.has_reached, self.is_acknowledged, self.is_deaf, self.probes_owed,
-            self.last_answer, self.newest, self.old_through, self.set_up_anew_at);
+            self.last_answer, self.newest, self.old_through, self.set_up_anew_at, self.number);
     }
   };
 
@@ -114,8 +122,11 @@ class Reset {
   // The proxy stores it, so that a takeover does not interrupt it.
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.is_from_node_, self.stage_, self.owed_, self.last_acknowledgement_, self.void_through_,
-          self.opened_, self.due_);
+          self.listed_, self.due_);
   }
+  // The connections may be many, so the proxy stores each by itself. Judge changes one at most.
+  std::optional<UeChange> TakeUeChange() { return std::exchange(ue_change_, std::nullopt); }
+  void LoadUe(Bytes nodes_id) { opened_.insert(std::move(nodes_id)); }
   Progress& progress() { return progress_; }
 
  private:
@@ -131,6 +142,7 @@ class Reset {
   void OnAcknowledgement(uint64_t tsn);
   void OnAnswer(uint64_t tsn);
   bool IsOfAwaitedUe(ByteView payload) const;
+  void ForgetUes();
   bool IsOurs(ByteView payload, uint64_t tsn) const;
   bool AdmitsThoughIgnored(const UeConnection& connection, uint16_t stream, uint64_t tsn);
 
@@ -140,7 +152,10 @@ class Reset {
   uint32_t owed_ = 0;                  // acknowledgements: those for the predecessors' Resets, and then ours
   uint64_t last_acknowledgement_ = 0;  // of those, by its TSN
   uint64_t void_through_ = UINT64_MAX;
-  std::vector<Bytes> opened_;  // while it is ignored: the node's identifiers, sorted
+  // While it is ignored, the node's identifiers. Only version 3.0.0 has put any in the list, which is sorted.
+  std::vector<Bytes> listed_;
+  absl::btree_set<Bytes> opened_;
+  std::optional<UeChange> ue_change_;
   std::vector<Letter> due_;
   Progress progress_;
 

@@ -27,6 +27,15 @@ bool Overlap(const Keys& one, const Keys& other) {
 
 bool Undoes(Move::Effect effect) { return effect == Move::Effect::kClose || effect == Move::Effect::kUnset; }
 
+bool IsOpenRequest(const Step& step) {
+  return !step.answered && step.asker == Party::kPeer && step.effect != Move::Effect::kOpen && !step.from_peer.empty();
+}
+
+bool IsOpenOpposite(const Step& step, Party asker, const Move& move) {
+  return !step.answered && step.asker == asker && step.topic == move.topic &&
+         Undoes(step.effect) != Undoes(move.effect) && Overlap(step.keys, move.keys);
+}
+
 Step StepOf(Party asker, const Move& move) {
   return {asker, false, move.effect, move.procedure, move.topic, move.keys};
 }
@@ -85,9 +94,15 @@ bool Transcript::TakeSessionOf(const Transcript& opener) {
   if (opens_session() || RadioNode().empty() || !std::ranges::equal(RadioNode(), opener.RadioNode())) return false;
   Transcript joined = *this;
   std::ranges::copy_if(opener.steps_, std::inserter(joined.steps_, joined.steps_.begin()), &Step::answered);
+  joined.standing_.Join(opener.standing_);
   if (EncodedSize(joined) > kMaxSizeUnmarked) return false;
   *this = std::move(joined);
   return true;
+}
+
+bool Transcript::Heeds(Protocol protocol, ByteView payload) {
+  return Classify(protocol, payload).kind != Move::Kind::kOther || IsUpdateOfNothing(protocol, payload) ||
+         !ReadinessIn(protocol, payload).empty();
 }
 
 Transcript::Observation Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol,
@@ -108,18 +123,19 @@ Transcript::Observation Transcript::Observe(Protocol protocol, Party from, ByteV
     Fit();
     return {.has_changed = true};
   }
-  if (move.kind == kOther || move.kind == kReset || move.kind == kResetAcknowledge) return {};
+  const bool tells_readiness = from == Party::kProgram && OnReadiness(protocol, payload);
+  if (tells_readiness) Fit();
+  if (move.kind == kOther || move.kind == kReset || move.kind == kResetAcknowledge)
+    return {.has_changed = tells_readiness};
   if (from == Party::kPeer && move.kind == kDoubt) return {.has_changed = ForgetOverridden(steps_, move)};
   protocol_ = protocol;
-  if (protocol == Protocol::kDiameter && from == Party::kProgram && move.effect == Move::Effect::kOpen)
-    origin_state_ = OriginStateOf(payload);
-  const uint32_t introduction = from == Party::kProgram ? IntroductionIn(protocol, payload) : 0;
-  if (introduction != 0) introduction_ = introduction;
+  const bool tells_standing = from == Party::kProgram && standing_.OnTold(protocol, move, payload);
   const bool has_taken = Take(from, move, {{payload.begin(), payload.end()}, payload_protocol, stream}, moment);
-  if (has_taken || introduction != 0) Fit();
+  if (has_taken || tells_standing) Fit();
   // An error may have been about something else than the request that it is taken to reject.
   const bool is_whole = move.kind == kAnnouncement ? Holds(payload) : move.procedure != Move::kAnyProcedure;
-  return {.has_changed = has_taken || introduction != 0, .is_taken = has_taken && is_whole && !overflowed_};
+  return {.has_changed = has_taken || tells_standing || tells_readiness,
+          .is_taken = has_taken && is_whole && !overflowed_};
 }
 
 bool Transcript::Take(Party from, const Move& move, Letter letter, uint64_t moment) {
@@ -128,8 +144,43 @@ bool Transcript::Take(Party from, const Move& move, Letter letter, uint64_t mome
          : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter), moment)
          : move.kind == Move::Kind::kRejection  ? OnRejection(other, move)
          : from == Party::kPeer                 ? OnAnnouncement(move, std::move(letter))
-         : move.state != 0                      ? OnState(move)
+         : move.state != 0                      ? OnState({move.keys, move.state})
                                                 : OnDestinations(move);
+}
+
+void Transcript::NoteTsn(ByteView payload, uint64_t tsn) {
+  if (steps_.empty() || !IsOpenRequest(steps_.back())) return;
+  if (!std::ranges::equal(steps_.back().from_peer.front().payload, payload)) return;
+  steps_.back().mark = tsn;
+  if (EncodedSize(*this) > kMaxSizeUnmarked) steps_.back().mark = 0;
+}
+
+std::vector<OpenRequest> Transcript::OpenRequests() const {
+  std::vector<OpenRequest> requests;
+  for (const Step& step : steps_) {
+    if (IsOpenRequest(step) && step.mark != 0) requests.push_back({step.mark, step.from_peer.front()});
+  }
+  return requests;
+}
+
+std::vector<Transcript::Mark> Transcript::Marks() const {
+  std::vector<Mark> marks;
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    if (steps_[index].mark != 0) marks.push_back({static_cast<uint16_t>(index), steps_[index].mark});
+  }
+  return marks;
+}
+
+void Transcript::SetMarks(std::span<const Mark> marks) {
+  for (const Mark& mark : marks) {
+    if (mark.step < steps_.size()) steps_[mark.step].mark = mark.value;
+  }
+}
+
+bool Transcript::OnWithheld(ByteView payload, bool keeps_state) {
+  if (!standing_.OnWithheld(protocol_, payload, keeps_state)) return false;
+  Fit();
+  return true;
 }
 
 bool Transcript::Holds(ByteView payload) const {
@@ -190,11 +241,17 @@ bool Transcript::OnRequest(Party asker, const Move& move, Letter letter) {
     Apply(std::move(step));
     return true;
   }
+  if (asker == Party::kProgram) step.mark = GistOf(protocol_, letter.payload);
   const auto is_repeated = [&](const Step& earlier) {
     return !earlier.answered && earlier.asker == asker && earlier.procedure == step.procedure &&
-           earlier.keys == step.keys && (asker == Party::kProgram || earlier.from_peer.front() == letter);
+           earlier.keys == step.keys &&
+           (asker == Party::kProgram ? earlier.mark == step.mark || earlier.mark == 0
+                                     : earlier.from_peer.front() == letter);
   };
-  std::erase_if(steps_, is_repeated);
+  // A request that follows its opposite is no repeat of the one before that.
+  const auto opposite =
+      std::find_if(steps_.rbegin(), steps_.rend(), [&](const Step& each) { return IsOpenOpposite(each, asker, move); });
+  steps_.erase(std::remove_if(opposite.base(), steps_.end(), is_repeated), steps_.end());
   std::erase_if(blamed_, is_repeated);
   if (asker == Party::kPeer) step.from_peer.push_back(std::move(letter));
   steps_.push_back(std::move(step));
@@ -202,6 +259,14 @@ bool Transcript::OnRequest(Party asker, const Move& move, Letter letter) {
 }
 
 bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter, uint64_t moment) {
+  // Requests are answered in their order. So this answers a repeat, and not the request behind the opposite.
+  const auto is_asked = [&](const Step& each) {
+    return !each.answered && each.asker == asker && each.procedure == move.procedure;
+  };
+  const auto asked = std::ranges::find_if(steps_, is_asked);
+  if (asked != steps_.end() &&
+      std::any_of(steps_.begin(), asked, [&](const Step& each) { return IsOpenOpposite(each, asker, move); }))
+    return false;
   std::optional<Step> step = TakeUnanswered(asker, move);
   if (!step && !Undoes(move.effect)) return false;
   if (!step) step = StepOf(asker, move);  // RFC 4666, 4.3.4: the other side may end a state unasked.
@@ -210,6 +275,7 @@ bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter, uint
   KeepSeniorities(*step, moment);
   if (asker == Party::kProgram && !Undoes(move.effect)) step->from_peer.push_back(std::move(letter));
   step->answered = true;
+  if (asker == Party::kPeer) step->mark = 0;
   if (asker == Party::kPeer) step->effect == Move::Effect::kSet ? ReviveLapsed(*step) : KeepLapsed(*step);
   if (asker == Party::kPeer && step->effect == Move::Effect::kUnset) ForgetDeregistered(*step);
   Apply(*std::move(step));
@@ -354,12 +420,18 @@ bool Transcript::OnDestinations(const Move& move) {
   return doubted_.size() != before;
 }
 
-bool Transcript::OnState(const Move& move) {
-  if (move.keys.size() > kMostKeysAnnounced) return false;
-  std::erase_if(announced_, [&](const Announced& each) { return each.keys == move.keys; });
+bool Transcript::OnState(Announced state) {
+  if (state.keys.size() > kMostKeysAnnounced) return false;
+  std::erase_if(announced_, [&](const Announced& each) { return each.keys == state.keys; });
   if (announced_.size() >= kMostAnnounced) announced_.erase(announced_.begin());
-  announced_.push_back({move.keys, move.state});
+  announced_.push_back(std::move(state));
   return true;
+}
+
+bool Transcript::OnReadiness(Protocol protocol, ByteView payload) {
+  bool has_any = false;
+  for (Announced& state : ReadinessIn(protocol, payload)) has_any |= OnState(std::move(state));
+  return has_any;
 }
 
 // The oldest with any of the answer's keys, or else the oldest.

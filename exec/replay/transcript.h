@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "replay/protocol.h"
 #include "replay/read_mark.h"
+#include "replay/standing.h"
 
 namespace hitless::exec {
 
@@ -26,18 +27,13 @@ struct Step {
   uint8_t topic = 0;
   std::vector<uint32_t> keys;
   std::vector<Letter> from_peer;  // its request; or its answer, and the announcement that followed
+  // The TSN of the peer's open request, or what the program has asked for: see GistOf. It is zero if that is unknown.
+  // The Transcript stores it apart.
+  uint64_t mark = 0;
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.asker, self.answered, self.effect, self.procedure, self.topic, self.keys, self.from_peer);
   }
-};
-
-// The state that the program has last announced for some keys.
-struct Announced {
-  std::vector<uint32_t> keys;
-  uint32_t state = 0;
-
-  static void Fields(auto& self, auto&& visit) { visit(self.keys, self.state); }
 };
 
 // When a routing context was granted, in one order over all associations and programs. Of two routes to one point code,
@@ -56,6 +52,11 @@ struct Forwarded {
   uint32_t hop_by_hop = 0;  // as the peer has it
 
   static void Fields(auto& self, auto&& visit) { visit(self.request, self.hop_by_hop); }
+};
+
+struct OpenRequest {
+  uint64_t tsn = 0;
+  Letter letter;
 };
 
 enum class Ending : uint8_t { kNone, kShutdown, kAbort };
@@ -88,9 +89,15 @@ class Transcript {
   static Transcript Restore(ByteView saved);
   Bytes Save() const;
 
+  // Whether Observe could make anything of this message of the program's.
+  static bool Heeds(Protocol protocol, ByteView payload);
   // Takes each message that the program has read or written, in that order.
   Observation Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
                       uint64_t moment = 0);
+  // Call it after that for a message of the peer's that it has taken.
+  void NoteTsn(ByteView payload, uint64_t tsn);
+  // Takes each of a successor's messages that a Replay has swallowed. Returns whether it has changed.
+  bool OnWithheld(ByteView payload, bool keeps_state);
   // Whether a successor would now be replayed this very message of the peer's.
   bool Holds(ByteView payload) const;
 
@@ -137,10 +144,10 @@ class Transcript {
   // The routing contexts that the program has given the peer in that step.
   std::vector<Grant> GrantsOf(const Step& step) const;
   const std::vector<Seniority>& seniorities() const { return seniorities_; }
-  // The Origin-State-Id in the program's half of the capabilities exchange, or zero.
-  uint32_t origin_state() const { return origin_state_; }
-  // What the program has last told the peer that it serves: see IntroductionIn.
-  uint32_t introduction() const { return introduction_; }
+  const Standing& standing() const { return standing_; }
+  void AssumeRestated() { standing_.AssumeRestated(); }
+  // The peer's requests that have no answer yet, but for an opening, in the order in which the program has read them.
+  std::vector<OpenRequest> OpenRequests() const;
   // The Resets that the peer has been sent and has yet to acknowledge, and the TSN of the last acknowledgement.
   uint32_t open_resets() const { return open_resets_; }
   uint64_t last_reset_acknowledgement() const { return last_reset_acknowledgement_; }
@@ -152,12 +159,15 @@ class Transcript {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
           Appended(self.blamed_), Appended(self.link_), Appended(self.read_mark_), Appended(self.forwarded_),
-          Appended(self.grants_), Appended(self.origin_state_), Appended(self.lapsed_), Appended(self.seniorities_),
-          Appended(self.dialled_), Appended(self.open_resets_), Appended(self.last_reset_acknowledgement_),
-          Appended(self.introduction_));
+          Appended(self.grants_), Appended(self.standing_.origin_state_), Appended(self.lapsed_),
+          Appended(self.seniorities_), Appended(self.dialled_), Appended(self.open_resets_),
+          Appended(self.last_reset_acknowledgement_), Appended(self.standing_.checksum_));
     // A full checkpoint of version 3.0.0 has no room for more.
     constexpr bool kIsDecoded = !std::is_const_v<std::remove_reference_t<decltype(self)>>;
-    if (kIsDecoded || self.later_ != Later{}) visit(Appended(self.later_));
+    std::vector<Mark> marks = self.Marks();
+    if (kIsDecoded || self.later_ != Later{} || self.standing_.later_ != Standing::Later{} || !marks.empty())
+      visit(Appended(self.later_), Appended(self.standing_.later_), Appended(marks));
+    if constexpr (kIsDecoded) self.SetMarks(marks);
   }
 
  private:
@@ -174,6 +184,15 @@ class Transcript {
     }
   };
 
+  struct Mark {
+    uint16_t step = 0;
+    uint64_t value = 0;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.step, self.value); }
+  };
+
+  std::vector<Mark> Marks() const;
+  void SetMarks(std::span<const Mark> marks);
   bool Take(Party from, const Move& move, Letter letter, uint64_t moment);
   void Fit();
   void Overflow();
@@ -182,7 +201,8 @@ class Transcript {
   bool OnAnnouncement(const Move& move, Letter letter);
   bool ForgetOverridden(std::span<Step> steps, const Move& news) const;  // among the peer's announcements
   bool OnDestinations(const Move& move);
-  bool OnState(const Move& move);
+  bool OnState(Announced state);
+  bool OnReadiness(Protocol protocol, ByteView payload);
   bool OnRejection(Party asker, const Move& move);
   std::optional<Step> TakeUnanswered(Party asker, const Move& answer);
   void Apply(Step step);
@@ -205,13 +225,12 @@ class Transcript {
   ReadMark read_mark_;
   std::vector<Forwarded> forwarded_;
   std::vector<Grant> grants_;  // of the registrations of several keys, whose steps do not say which context is whose
-  uint32_t origin_state_ = 0;
-  std::vector<Step> lapsed_;  // the peer's registrations of earlier sessions
+  std::vector<Step> lapsed_;   // the peer's registrations of earlier sessions
   std::vector<Seniority> seniorities_;
   uint32_t dialled_ = 0;
   uint32_t open_resets_ = 0;
   uint64_t last_reset_acknowledgement_ = 0;
-  uint32_t introduction_ = 0;
+  Standing standing_;
   Later later_;
 };
 

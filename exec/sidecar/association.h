@@ -6,6 +6,7 @@
 
 #include "channel.h"
 #include "hitless/types.h"
+#include "replay/own_requests.h"
 #include "replay/replay.h"
 #include "replay/reset.h"
 #include "sidecar/addresses.h"
@@ -80,8 +81,7 @@ struct Association : std::enable_shared_from_this<Association> {
   // `named` is the protocol that the command line names, if it does.
   Protocol ProtocolOf(std::optional<Protocol> named, ByteView payload, uint32_t payload_protocol) const {
     if (named) return *named;
-    if (payload_protocol == 0 && transcript.protocol() != Protocol::kNone) return transcript.protocol();
-    return Recognize(payload, payload_protocol, up.local_port, up.peer_port);
+    return Recognize(payload, payload_protocol, up.local_port, up.peer_port, transcript.protocol());
   }
   std::string Describe() const { return fmt::format("{} port {}", peers.front().ToString(), up.peer_port); }
   bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
@@ -168,7 +168,9 @@ struct Association : std::enable_shared_from_this<Association> {
   Dues dues;
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
+  std::set<uint64_t> queued_requests;  // by TSN: steps of that replay which are among the waiting events
   std::optional<Reset> reset;
+  std::optional<OwnRequests> own_requests;  // if it is an inherited connection of Diameter
   bool is_unidentified = false;  // It was inherited with no protocol on record, and no message has come since.
   bool is_last_read_replayed = false;
   bool failed_replay = false;  // so it is being ended

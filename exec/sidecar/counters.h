@@ -61,8 +61,7 @@ struct Counters {
     visit("messages_set_aside", "Messages kept for the operator to decide on", self.messages_set_aside);
     visit("messages_fed_back", "Messages that the operator has had fed back", self.messages_fed_back);
     visit("requests_repeated", "Open requests of a predecessor given again", self.requests_repeated);
-    visit("answers_superseded", "Answers to its forwards that were dropped, since this program had failed over",
-          self.answers_superseded);
+    visit("answers_superseded", "Answers to a predecessor that this program was not given", self.answers_superseded);
     visit("answers_maybe_cut", "Associations that were still written to when a restart ran out of time",
           self.answers_maybe_cut);
     visit("reads_in_doubt", "Reads for which no receipt will come, so that only their copies are kept",

@@ -84,6 +84,9 @@ size_t DiameterAnswers::Pass() {
 
 // The list leaves the checkpoint before any of its answers is consumed, so no later program waits for one in vain.
 void DiameterAnswers::Inherit(Association& association) {
+  if (association.inherited && association.transcript.protocol() == Protocol::kDiameter &&
+      association.transcript.opens_session())
+    association.own_requests.emplace(/*keeps_state=*/context_.settings.on_succession == OnSuccession::kKeep);
   const std::vector<Forwarded> forwarded = association.transcript.TakeForwarded();
   if (forwarded.empty()) return;
   for (const auto& [identity, hop_by_hop] : forwarded)
@@ -104,8 +107,9 @@ bool DiameterAnswers::Admits(Association& association, const client::Event& even
   return false;
 }
 
-bool DiameterAnswers::OnRequestWritten(const Association& association, Write& request) {
+bool DiameterAnswers::OnRequestWritten(Association& association, Write& request) {
   if (request.forwards != 0) return true;  // It had been withheld.
+  if (association.own_requests) association.own_requests->OnWritten(request.payload);
   // What it forwards may have been read from a socket that we have not looked at since.
   if (!context_.forwards.HasRead(request.payload)) context_.inflow.CollectReads();
   const auto can_answer = [&](client::Association link) {
@@ -127,10 +131,10 @@ bool DiameterAnswers::OnRequestWritten(const Association& association, Write& re
 
 bool DiameterAnswers::Readdress(Association& association, uint64_t sequence, client::Message& answer) {
   const auto place = context_.forwards.Readdress(association.up.association, answer.payload);
-  if (!place) return true;
+  if (!place) return IsOwn(association, sequence, answer);
   const auto& [read, hop] = *place;
   SetHopByHop(answer.payload, hop.hop_by_hop);
-  if (hop.link == association.up.association) return true;
+  if (hop.link == association.up.association) return IsOwn(association, sequence, answer);
   withheld_.erase(read);
   OpenReads& open = context_.receipts.open();
   // A program that has lost the link of its choice has failed over by itself, and awaits another answer.
@@ -145,6 +149,17 @@ bool DiameterAnswers::Readdress(Association& association, uint64_t sequence, cli
     context_.inflow.Skip(association, sequence, context_.receipts.KeepAnswer(association, answer, read));
   answer.association = hop.link;
   context_.inflow.OnEvent(hop.link, {std::move(answer)});
+  return false;
+}
+
+// If not, its event is skipped.
+bool DiameterAnswers::IsOwn(Association& association, uint64_t sequence, const client::Message& answer) {
+  const bool is_given = association.own_requests && association.socket;
+  if (!is_given || !association.own_requests->IsAnothersAnswer(answer.payload, answer.name.tsn)) return true;
+  ++context_.counters.answers_superseded;
+  if (!IsHeartbeat(Protocol::kDiameter, answer.payload)) context_.receipts.KeepCopy(association, answer);
+  if (sequence == 0) context_.receipts.open().Drop(context_.receipts.open().FindUnread(answer.name));
+  context_.inflow.Skip(association, sequence);
   return false;
 }
 

@@ -23,15 +23,17 @@ class DiameterAnswers {
   // If not, the association is pumped again when it does.
   bool Admits(Association& association, const client::Event& event);
   // Returns false if a server has had it from a predecessor.
-  bool OnRequestWritten(const Association& association, Write& request);
+  bool OnRequestWritten(Association& association, Write& request);
   // Makes an answer fit the forward that this program has made. Returns false, and skips its event, if that was on
-  // another link.
+  // another link, or if the answer is to a predecessor's request.
   bool Readdress(Association& association, uint64_t sequence, client::Message& answer);
   void OnLinkEnded(const Association& association);
   void Forget(OpenReads::Id read);
   void Turn();
 
  private:
+  bool IsOwn(Association& association, uint64_t sequence, const client::Message& answer);
+
   Context& context_;
   std::set<AssociationRef> waiting_;
   absl::flat_hash_map<OpenReads::Id, Write> withheld_;  // forwards to another server than the predecessor's

@@ -89,6 +89,7 @@ bool Inflow::IsForProgram(Association& association, uint64_t sequence, client::M
 }
 
 void Inflow::Deliver(Association& association, client::Event& event) {
+  if (context_.replays.GivesQueued(association, event)) return;
   Socket* const socket = association.socket;
   auto* message = std::get_if<client::Message>(&event.what);
   const uint16_t ssn = !message || message->unordered ? 0
@@ -263,6 +264,7 @@ void Inflow::OnMessageRead(Record& record) {
   const Transcript::Observation observation =
       association.transcript.Observe(protocol, Party::kPeer, record.payload, ntohl(info.sinfo_ppid), info.sinfo_stream);
   association.dues.transcript_changed |= observation.has_changed;
+  if (observation.is_taken) association.transcript.NoteTsn(record.payload, record.name.tsn);
   if (association.lost) {
     context_.aside.OnLastCopyRead(record.name);
     last_copy_read_ = context_.now;

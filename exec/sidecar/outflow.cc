@@ -184,7 +184,7 @@ void Outflow::Queue(Association& association, Write write) {
   if (IsOpaqueTraffic(protocol, write.payload)) NotePart(association);
   association.last_used = context_.now;
   write.early |= association.state == Association::State::kConnecting;
-  const bool is_traffic = !write.is_sidecars && Classify(protocol, write.payload).kind == Move::Kind::kOther;
+  const bool is_traffic = !Transcript::Heeds(protocol, write.payload);
   write.opening = is_traffic ? Protocol::kNone : protocol;
   association.dues.charge += association.dues.writes.emplace_back(std::move(write)).charge();
 }

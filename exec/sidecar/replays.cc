@@ -40,11 +40,44 @@ bool Replays::IsEndNews(const Association& association) {
          std::ranges::any_of(association.transcript.steps(), activates);
 }
 
+// An open request, such as a Disconnect-Peer, must not overtake the earlier messages that are given again. Those wait
+// ahead of all others. Returns the TSN of the first.
+uint64_t Replays::QueueOpenRequests(Association& association) {
+  const auto given_again = [](const client::Event& event) {
+    return event.sequence == 0 && !IsAnswer(event) ? event.As<client::Message>() : nullptr;
+  };
+  std::deque<client::Event>& waiting = association.waiting;
+  const auto first = std::ranges::find_if(waiting, given_again);
+  if (first == waiting.end()) return UINT64_MAX;
+  const client::MessageName first_name = given_again(*first)->name;
+  for (auto& [tsn, letter] : association.transcript.OpenRequests()) {
+    if (tsn <= first_name.tsn) continue;
+    const auto is_earlier = [&, tsn = tsn](const client::Event& each) {
+      return given_again(each) && given_again(each)->name.tsn < tsn;
+    };
+    client::Message message{association.up.association, std::move(letter.payload), letter.stream,
+                            letter.payload_protocol,    /*unordered=*/false,       first_name};
+    message.name.tsn = tsn;
+    waiting.insert(std::find_if(waiting.rbegin(), waiting.rend(), is_earlier).base(), {std::move(message)});
+    association.queued_requests.insert(tsn);
+  }
+  return first_name.tsn;
+}
+
+bool Replays::GivesQueued(Association& association, client::Event& event) {
+  auto* const message = std::get_if<client::Message>(&event.what);
+  if (event.sequence != 0 || !message || IsAnswer(event) || association.queued_requests.erase(message->name.tsn) == 0)
+    return false;
+  if (association.socket && !association.failed_replay)
+    Give(association, {std::move(message->payload), message->payload_protocol, message->stream});
+  return true;
+}
+
 void Replays::Begin(Association& association) {
   if (!association.inherited || (association.down && !association.has_messages() && !IsEndNews(association))) return;
   if (association.transcript.overflowed()) return Fail(association, "cannot be given so long an exchange");
   if (!association.transcript.steps().empty()) {
-    association.replay.emplace(association.transcript);
+    association.replay.emplace(association.transcript, QueueOpenRequests(association));
     association.deadline = context_.now + context_.settings.claim_within;
     // A radio node that is slow or cut off must not hold up the data of the others.
     if (association.holds_replay()) context_.associations.awaited.erase(&association);
@@ -62,7 +95,9 @@ void Replays::OnDown(const Association& association) {
   }
   for (const auto& [id, each] : joiners) {
     if (!each->transcript.TakeSessionOf(association.transcript)) continue;
-    if (std::ranges::count(joiners_, each) != 0) each->replay.emplace(each->transcript);
+    if (std::ranges::count(joiners_, each) != 0)
+      each->replay.emplace(each->transcript,
+                           each->queued_requests.empty() ? UINT64_MAX : *each->queued_requests.begin() - 1);
     each->dues.transcript_changed = true;
     if (context_.succession.is_owner()) context_.uplink->Note(*each);
     return;
@@ -79,8 +114,9 @@ void Replays::BeginJoiners() {
   }
   for (AssociationRef& each : std::exchange(joiners_, {})) {
     if (!each->socket || !each->is_replaying()) continue;
-    const auto goes_first = [](const Association* other) {
-      return other->transcript.opens_session() && !other->is_ending() && (!other->socket || other->is_replaying());
+    const auto goes_first = [&](const Association* other) {
+      return other != each.get() && other->transcript.opens_session() && !other->is_ending() &&
+             (!other->socket || other->is_replaying());
     };
     const bool waits =
         each->up.association > oldest_opening || std::ranges::any_of(context_.resets.NodeOf(*each), goes_first);
@@ -112,11 +148,14 @@ void Replays::Resume(Association& association) {
 
 void Replays::GiveDue(Association& association) {
   if (association.holds_replay()) return;
-  for (Letter& letter : association.replay ? association.replay->TakeDue() : std::vector<Letter>()) {
-    Record record = MessageRecord(*association.socket, association, std::move(letter), /*unordered=*/false);
-    record.role = Record::Role::kReplayed;
-    context_.sockets.Give(*association.socket, std::move(record));
-  }
+  for (Letter& letter : association.replay ? association.replay->TakeDue() : std::vector<Letter>())
+    Give(association, std::move(letter));
+}
+
+void Replays::Give(Association& association, Letter letter) {
+  Record record = MessageRecord(*association.socket, association, std::move(letter), /*unordered=*/false);
+  record.role = Record::Role::kReplayed;
+  context_.sockets.Give(*association.socket, std::move(record));
 }
 
 void Replays::Step(Association& association) {
@@ -137,21 +176,23 @@ void Replays::Step(Association& association) {
 
 bool Replays::Swallow(Association& association, Write& write) {
   if (!association.replay) return false;
-  // A new Origin-State-Id tells a Diameter peer that the sessions are gone, and some then end the link.
-  const bool hides_restart =
-      context_.settings.on_succession == OnSuccession::kKeep || association.replay->is_of_relay();
-  if (const uint32_t state = association.transcript.origin_state(); state != 0 && hides_restart)
-    SetWatchdogsOriginState(write.payload, state);
+  association.transcript.standing().Restate(write.payload);
   const bool was_replaying = association.is_replaying();
   const Replay::Treatment treatment =
       association.replay->OnWritten(write.payload, ntohl(write.info.sinfo_ppid), write.info.sinfo_stream);
   if (treatment == Replay::Treatment::kPass) return false;
   ++context_.counters.answers_withheld;
+  const bool keeps_state = context_.settings.on_succession == OnSuccession::kKeep;
+  if (association.transcript.OnWithheld(write.payload, keeps_state) && context_.succession.is_owner()) {
+    association.dues.transcript_changed = true;
+    context_.uplink->Note(association);
+  }
   if (treatment == Replay::Treatment::kFailed) {
-    Fail(association, "has rejected what its predecessor accepted");
-  } else if (treatment == Replay::Treatment::kChanged && context_.settings.on_succession != OnSuccession::kKeep) {
+    Fail(association, "has rejected what its predecessor accepted, or asks for something else");
+  } else if (treatment == Replay::Treatment::kChanged && !keeps_state) {
     context_.resets.Close(association, "was told of other identities or areas than this program serves");
   } else if (was_replaying) {
+    SendNews(association);
     if (context_.sockets.held.empty()) held_since_ = Now();
     context_.sockets.held.insert(association.socket);
     Step(association);
@@ -259,6 +300,10 @@ void Replays::EndQuiet() {
 
 void Replays::EndQuiet(Association& association) {
   association.replay->EndQuiet();
+  SendNews(association);
+}
+
+void Replays::SendNews(Association& association) {
   if (!association.socket || !association.is_up() || association.is_ending() || context_.succession.is_over()) return;
   for (Letter& letter : association.replay->TakeNews()) context_.outflow.SendOwn(association, std::move(letter));
 }

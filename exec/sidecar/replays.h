@@ -23,6 +23,8 @@ class Replays {
   // Returns whether the write is part of a replay, and so not for the peer. Any other is made to agree with the opening
   // exchange that the peer has seen.
   bool Swallow(Association& association, Write& write);
+  // Returns whether the event is an open request that Begin has put among the waiting ones.
+  bool GivesQueued(Association& association, client::Event& event);
   void BeforeDelivery(const Association& association, const client::Event& event);
   void Resume(Association& association);  // which a Reset has held
   // The association ends, and its messages are set aside.
@@ -35,6 +37,9 @@ class Replays {
   Instant last_step() const { return last_step_; }
 
  private:
+  static uint64_t QueueOpenRequests(Association& association);
+  void Give(Association& association, Letter letter);
+  void SendNews(Association& association);
   void BeginJoiners();
   void StepJuniors();
   void GiveDue(Association& association);

@@ -103,8 +103,9 @@ bool Resets::Admits(const Association& association) const {
 }
 
 bool Resets::Withholds(Association& association, client::Message& message) {
-  if (!association.reset) return false;
-  const Reset::Fate fate = association.reset->Judge(message.payload, message.stream, message.name.tsn);
+  const Reset::Fate fate = association.reset
+                               ? association.reset->Judge(message.payload, message.stream, message.name.tsn)
+                               : Reset::Fate::kDelivered;
   if (fate == Reset::Fate::kRefused) {
     Log("{} has been reset, so a message about a UE could now reach another subscriber, and is not fed back.",
         association.Describe());
@@ -114,7 +115,8 @@ bool Resets::Withholds(Association& association, client::Message& message) {
     context_.receipts.KeepCopy(association, message);
     SendDue(association);
   }
-  return fate != Reset::Fate::kDelivered;
+  return fate != Reset::Fate::kDelivered ||
+         (association.replay && association.replay->TakeAnswerToNews(message.payload));
 }
 
 void Resets::Close(Association& association, std::string_view why) {

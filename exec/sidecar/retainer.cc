@@ -19,16 +19,25 @@ void Retainer::BeginRun() {
   ring_ = {};
 }
 
+// Under `answer` a message without a key has nothing but its copy, so from the first of those on some are kept anyway.
+Duration Retainer::kept_for() const {
+  const Settings& settings = context_.settings;
+  const bool keeps_none = settings.retain_for == 0s && !settings.retain_bytes;
+  const bool needs_some = settings.contract.finished_by == Contract::FinishedBy::kAnswer && has_had_doubt_;
+  return keeps_none && needs_some ? Settings().retain_for : settings.retain_for;
+}
+
 // Where receipts exist, the copies are only the net under a false contract. Otherwise they are all that there is.
 mailbox::RingSize Retainer::size() const {
   constexpr uint64_t kBytesWithReceipts = 512 * kMiB;
   const Settings& settings = context_.settings;
   const uint64_t by_default = notes_.without_receipt == 0 ? kBytesWithReceipts : UINT64_MAX;
-  return {static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(settings.retain_for).count()),
+  return {static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(kept_for()).count()),
           settings.retain_bytes.value_or(settings.retain_for == 0s ? 0 : by_default)};
 }
 
 void Retainer::Add(const OpenReads::Stored& read, bool is_in_doubt) {
+  if (is_in_doubt && !has_had_doubt_) OnFirstDoubt();
   ++notes_.reads;
   notes_.without_receipt += is_in_doubt ? 1 : 0;
   doubts_in_block_ += is_in_doubt ? 1 : 0;
@@ -48,6 +57,15 @@ void Retainer::Add(const OpenReads::Stored& read, bool is_in_doubt) {
                        .unordered = message.unordered,
                        .payload = message.payload});
   if (change_.block.size() >= kBytesInBlock) Send();
+}
+
+// The reads before it have no copies, so they are of another run.
+void Retainer::OnFirstDoubt() {
+  const bool has_kept_copies = keeps_copies();
+  has_had_doubt_ = true;
+  if (has_kept_copies || !keeps_copies()) return;
+  Log("A message has no key, and only a copy can keep it. So copies are kept in spite of --retain-for 0.");
+  KeepAll();
 }
 
 // Even with no copies the pair must know of the run, since it feeds nothing back while its program may be paused.
@@ -119,7 +137,7 @@ void Retainer::ReleaseOldest() {
   constexpr Duration kPairMakesRoomWithin = 10s;
   if (ring_.empty()) return;
   const uint64_t bytes = awake_ < had_room_at_ + kPairMakesRoomWithin ? size().bytes : 0;
-  context_.counters.reads_left_window += ring_.Release(awake_, context_.settings.retain_for, bytes);
+  context_.counters.reads_left_window += ring_.Release(awake_, kept_for(), bytes);
   change_.released_before = ring_.released_before();
   // The counts must outlast the last copy.
   if (ring_.empty() && notes_.without_receipt != 0 && messages_in_block_ == 0 && doubts_in_block_ == 0) EndBlock();

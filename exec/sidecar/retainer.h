@@ -33,6 +33,8 @@ class Retainer {
   };
 
   mailbox::RingSize size() const;
+  Duration kept_for() const;
+  void OnFirstDoubt();
   void BeginRun();
   void EndBlock();
   void Send();
@@ -40,6 +42,7 @@ class Retainer {
   void ReleaseOldest();
 
   Context& context_;
+  bool has_had_doubt_ = false;
   mailbox::Retention change_;  // the next
   mailbox::BlockNotes notes_;  // for its block
   size_t messages_in_block_ = 0;

@@ -490,6 +490,48 @@ TEST_F(Succession, FullCheckpointOfVersion3Opens) {
   EXPECT_EQ(Transcript::Restore(Transcript().Save()).Save(), Bytes{});
 }
 
+TEST_F(Succession, OpenRequestIsLeftToWhoeverGivesTheEarlierMessagesAgain) {
+  Asks(kPeer, kUp, kUpAck);
+  Says(kPeer, Inactive({1}));
+  transcript.NoteTsn(Inactive({1}), 7);
+  transcript = Transcript::Restore(transcript.Save());
+  ASSERT_EQ(transcript.OpenRequests().size(), 1);
+  EXPECT_EQ(transcript.OpenRequests().front().tsn, 7);
+  for (const uint64_t first_owed : {6, 8}) {
+    Replay replay(transcript, first_owed);
+    EXPECT_EQ(Due(replay), Messages{kUp});
+    replay.OnWritten(kUpAck);
+    EXPECT_EQ(Due(replay).size(), first_owed == 6 ? 0 : 1);
+    EXPECT_TRUE(replay.done());
+  }
+}
+
+TEST_F(Succession, RequestsThatAreSentWithoutWaitingLeaveTheLastInForce) {
+  for (const size_t repeats : {1, 2}) {
+    Asks(kPeer, kUp, kUpAck);
+    for (size_t count = 0; count < repeats; ++count) Says(kPeer, Active({1}));
+    for (const Bytes& request : {Inactive({1}), Active({1})}) Says(kPeer, request);
+    for (size_t count = 0; count < repeats; ++count) Says(kProgram, ActiveAck({1}));
+    for (const Bytes& answer : {InactiveAck({1}), ActiveAck({1})}) Says(kProgram, answer);
+    EXPECT_EQ(Replayed(), (Messages{kUp, Active({1})}));
+  }
+}
+
+TEST_F(Succession, AnAspIsGivenTheAnswerToTheSameRegistrationOrNone) {
+  const auto of_point_code = [](uint32_t key, uint32_t point_code) {
+    Bytes request = {1, 0, 9, 1, 0, 0, 0, 28};
+    for (const uint32_t word : {0x02070014U, 0x020a0008U, key, 0x020b0008U, point_code}) Put(request, word, 4);
+    return request;
+  };
+  Asks(kProgram, kUp, kUpAck);
+  Asks(kProgram, of_point_code(1, 100), Results({{1, 7}}));
+  Asks(kProgram, of_point_code(2, 200), Results({{2, 8}}));
+  Replay replay(transcript);
+  EXPECT_EQ(replay.OnWritten(of_point_code(1, 200)), Treatment::kSwallow);
+  EXPECT_EQ(Due(replay), Messages{Results({{1, 8}})});
+  EXPECT_EQ(replay.OnWritten(of_point_code(2, 300)), Treatment::kFailed);
+}
+
 TEST_F(Succession, NewNgSetupErasesTheOtherSidesUpdatesToo) {
   protocol = Protocol::kNgap;
   Asks(kProgram, Ngap(0, 21), Ngap(1, 21, {1}));
@@ -535,6 +577,13 @@ TEST(Recognition, GoesByPayloadProtocolThenByTheOpeningRequest) {
   EXPECT_EQ(Recognize(asp_up, 0, 2905, 1), Protocol::kM3ua);
   EXPECT_EQ(Recognize(ng_setup, 0, 1, 38412), Protocol::kNgap);
   EXPECT_EQ(Recognize(ng_setup, 0, 1, 2), Protocol::kNone);
+}
+
+TEST(Recognition, AnUnknownPayloadProtocolCountsAsNone) {
+  constexpr uint32_t kSwapped = 60 << 24;
+  EXPECT_EQ(Recognize(Bytes{0, 21, 0, 3, 0, 0, 0}, kSwapped, 1, 38412), Protocol::kNgap);
+  EXPECT_EQ(Recognize(Bytes{0, 46}, kSwapped, 1, 38412, /*known=*/Protocol::kNgap), Protocol::kNgap);
+  EXPECT_EQ(Recognize(Bytes{0, 46}, kSwapped, 1, 38412), Protocol::kNone);
 }
 
 TEST(Recognition, OnlyAWholeM3uaMessageIsUpkeep) {

@@ -61,6 +61,53 @@ def diameter(flags, command, identifiers, body=b""):
     return struct.pack("!III", 1 << 24 | 20 + len(body), flags << 24 | command, 0) + identifiers + body
 
 
+def test_an_open_disconnect_does_not_overtake_the_requests_that_are_given_again(run, peer, port):
+    text = """
+ours = listening().accept()[0]
+while message := ours.recv(100):
+    if message[6:8] == bytes([1, 1]): ours.send(%r)
+    else: say("read", message[19])
+""" % diameter(
+        0, 257, bytes(8), struct.pack("!III", 268, 12, 2001)
+    )
+    first, link = run(text), peer.connect(port)
+    peer.send(link, diameter(0x80, 257, bytes(8)))
+    peer.await_messages(1)
+    for number, command in enumerate([272, 272, 282]):
+        peer.send(link, diameter(0x80, command, struct.pack("!II", number, number)))
+    first.await_saying("read", 3)
+    first.crash()
+    assert run(text).await_saying("read", 3) == ["0", "1", "2"]
+
+
+@pytest.mark.parametrize("options", [(), ("--on-succession", "keep")], ids=["reset", "keep"])
+def test_a_successor_is_not_given_the_answer_to_its_predecessors_request(run, peer, port, aside, options):
+    def request(end_to_end):
+        return diameter(0x80, 272, struct.pack("!II", 2, end_to_end))
+
+    def client(end_to_end):
+        return f"""
+ours = sctp(); ours.connect(PEER); ours.send({diameter(0x80, 257, bytes(8))}); ours.recv(100)
+ours.send({request(end_to_end)})
+while message := ours.recv(100): say("read", message[19])
+"""
+
+    peer.listen(port)
+    first, link = run(client(10)), peer.accept()
+    peer.await_messages(1)
+    peer.send(link, diameter(0, 257, bytes(8), struct.pack("!III", 268, 12, 2001)))
+    peer.await_last(request(10))
+    first.stop()
+    second = run(client(20), *options)
+    peer.await_last(request(20))
+    answers = [diameter(0, 272, request(each)[12:]) for each in (10, 20)]
+    for answer in answers:
+        peer.send(link, answer)
+    assert second.await_saying("read") == ["20"]
+    second.stop()
+    assert answers[0] in aside.in_doubt()
+
+
 def test_a_diameter_relay_has_its_first_watchdogs_answered_before_it_is_given_a_request(run, peer, port):
     origin = struct.pack("!II4s", 264, 0x40 << 24 | 11, b"one") + struct.pack("!II4s", 296, 0x40 << 24 | 12, b"here")
     success = struct.pack("!III", 268, 0x40 << 24 | 12, 2001)
@@ -113,7 +160,7 @@ def test_a_diameter_successor_cannot_dial_a_host_whose_replayed_request_it_holds
     assert len(peer.of(hitless.Up)) == (2 if outcome == "well" else 1)
 
 
-def test_a_diameter_successors_watchdogs_keep_the_state_that_the_link_was_opened_with(run, peer, port):
+def test_a_diameter_successors_messages_keep_the_state_that_the_link_was_opened_with(run, peer, port):
     program, association = run(NEIGHBOUR % (ACCEPT, 1)), peer.connect(port)
     peer.send(association, diameter(0x80, 257, bytes(8)))
     peer.await_messages(1)
@@ -123,7 +170,7 @@ def test_a_diameter_successors_watchdogs_keep_the_state_that_the_link_was_opened
         for command in 280, 271:
             peer.send(association, diameter(0x80, command, bytes(8)))
         answers = peer.await_messages(2 * state - 1)
-    assert [each[-1] for each in answers] == [1, 1, 2, 1, 3]
+    assert [each[-1] for each in answers] == [1] * 5
 
 
 # It reads its youngest link first, and refuses an update before it has had an NG Setup.

@@ -110,6 +110,14 @@ def test_without_copies_the_export_still_counts_the_reads_that_had_no_receipt(ru
     assert (aside.retained(), aside.window()["left_without_receipt"]) == ([], left)
 
 
+def test_under_answer_a_message_without_a_key_has_a_copy_in_spite_of_retain_for_0(run, peer, port, aside):
+    program = run(ECHO % "", "--retain-for", 0, "--answer-key", "4:4")
+    exchange(peer, peer.connect(port), b"has a key", b"none")
+    time.sleep(2.5)
+    program.crash()
+    assert aside.in_doubt() == [b"none"]
+
+
 def test_an_export_with_nothing_in_doubt_is_empty(run, peer, port, aside):
     program = run(ECHO % "", "--finished-by", "rest")
     exchange(peer, peer.connect(port), b"1", b"2", b"3")

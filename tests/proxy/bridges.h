@@ -94,6 +94,8 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
     std::construct_at(&bridge, shared_)->Load(stored);
     bridge.OnLoaded();
   }
+  // No backend reads what has been sent so far.
+  void SkipSends() { sends_seen_ = batch.sends().size(); }
   void EndCheck() { backends.OnDown({backends.WithId("one").check.association()}); }
   bool IsClosed(Association leg) const {
     return std::ranges::any_of(batch.requests(), [&](const auto& each) {

@@ -1,0 +1,71 @@
+#include "../exec/ngap.h"
+#include "bridges.h"
+
+namespace hitless::proxy {
+namespace {
+
+using Successions = Bridges;
+
+TEST_F(Successions, OpenRequestDoesNotOvertakeTheDataBeforeIt) {
+  Bridge& bridge = OpenActive();
+  const Association leg = bridge.backend_leg();
+  Say(bridge, bridge.peer(), Saying(kData));
+  Say(bridge, bridge.peer(), Saying(kInactive));
+  bridge.Step(/*has_port=*/true);
+  EndCheck();
+  EndLeg(bridge);
+  for (const client::Outgoing& send : std::span(batch.sends()).last(2)) {
+    const client::Message message{leg, {send.payload.begin(), send.payload.end()}, 0, kM3uaIdentifier};
+    bridge.OnEvent(leg, {.what = client::SendFailed{message, send.context, client::SendOutcome::kNeverSent}});
+  }
+  SkipSends();
+  read.clear();
+  Run(1s);
+  using std::pair;
+  EXPECT_THAT(read, ::testing::ElementsAre(pair(&bridge, kUp), pair(&bridge, kActive), pair(&bridge, kData),
+                                           pair(&bridge, kInactive)));
+}
+
+TEST_F(Successions, PeerIsMovedThoughItsBackendHasSentTheAspUp) {
+  constexpr uint16_t kUpAcknowledgement = 0x0304;
+  Bridge& bridge = Arrive();
+  Run(1ms);
+  Say(bridge, bridge.backend_leg(), Saying(kUp));
+  Run(1ms);
+  Say(bridge, bridge.peer(), Saying(kUpAcknowledgement));
+  bridge.Step(/*has_port=*/true);
+  SkipSends();
+  EndCheck();
+  EndLeg(bridge);
+  Run(1s);
+  ASSERT_FALSE(IsClosed(bridge.peer()));
+  Say(bridge, bridge.backend_leg(), Saying(kUp));
+  bridge.Step(/*has_port=*/true);
+  EXPECT_EQ(batch.sends().back().association, bridge.backend_leg());
+  EXPECT_EQ(TypeOf(batch.sends().back().payload), kUpAcknowledgement);
+}
+
+// The stages of a Reset are awaited, ignored and done. Version 3.0.0 has stored the UEs in it.
+TEST_F(Successions, UesOfANodeThatIgnoresTheResetAreStoredOneByOneAndThoseOfVersion3Stay) {
+  using Fate = exec::Reset::Fate;
+  const auto judge = [](exec::Reset& reset, Bytes message) { return reset.Judge(message, 1, exec::kFirstTsn); };
+  Bytes stored;
+  Encoder{stored}(exec::kNgap, false, uint8_t{1}, uint32_t{1}, uint64_t{0}, UINT64_MAX, std::vector<Bytes>{{0, 1}},
+                  uint32_t{0});
+  exec::Reset reset, loaded;
+  ASSERT_TRUE(DecodeFields(stored, reset) && DecodeFields(stored, loaded));
+  EXPECT_EQ(judge(reset, exec::Opening(2)), Fate::kDelivered);
+  EXPECT_FALSE(reset.TakeChanged());
+  EXPECT_EQ(EncodedSize(reset), stored.size());
+
+  FollowedUes successors(batch);
+  successors.Load({.peer = 7, .reset = 0, .nodes_id = reset.TakeUeChange().value().nodes_id});
+  successors.Load({.peer = 7, .reset = 5, .nodes_id = {0, 3}});
+  successors.Claim(7, loaded);
+  EXPECT_EQ(judge(loaded, exec::About(1)), Fate::kDelivered);
+  EXPECT_EQ(judge(loaded, exec::About(2)), Fate::kDelivered);
+  EXPECT_EQ(judge(loaded, exec::About(3)), Fate::kVoid) << "That was opened after another Reset.";
+}
+
+}  // namespace
+}  // namespace hitless::proxy

@@ -89,7 +89,7 @@ void Deliveries::SplitBefore(DeliveryNumber number) {
   const auto stretch = Writable(StretchFrom(number));
   if (stretch == queue_.end() || stretch->first >= number) return;
   const auto before = static_cast<uint8_t>(number - stretch->first);
-  Stretch rest{stretch->run, number, stretch->marks >> before, static_cast<uint8_t>(stretch->place + before),
+  Stretch rest{stretch->run, number, stretch->marks >> before, stretch->place + before,
                static_cast<uint8_t>(stretch->count - before)};
   stretch->marks &= MarksBelow(before);
   stretch->count = before;
@@ -111,22 +111,36 @@ void Deliveries::CloseUp(DeliveryNumber first, DeliveryNumber last) {
     stretch->first.value -= last - first + 1;
 }
 
-void Deliveries::Rearrange(DeliveryNumber first, DeliveryNumber last,
-                           absl::FunctionRef<void(std::vector<Delivery>&)> change) {
-  const auto each_place = [&](auto&& visit) {
-    const auto all = [](const Delivery&) { return true; };
-    EachStretch({first.value - 1}, last, all, [&](const Stretch& stretch, Marks marks) {
-      stretch.run->maker = {};
-      EachMark(marks, [&](size_t index) { visit(*stretch.run, stretch.place + index); });
-      return true;
+// A stretch of which only some move is copied into two, or the queue would fall into ever shorter ones.
+void Deliveries::MoveForward(DeliveryNumber first, std::span<const DeliveryNumber> numbers, uint32_t seats) {
+  SplitBefore(first);
+  std::array<std::vector<Stretch>, 2> parts;
+  auto number = numbers.begin();
+  for (Stretch& stretch : Cut(numbers.front(), numbers.back())) {
+    Marks moving = 0;
+    for (; number != numbers.end() && *number <= stretch.last(); ++number)
+      moving |= Marks{1} << (*number - stretch.first);
+    if (moving == 0 || moving == stretch.marks) {
+      parts[moving != 0].push_back(std::move(stretch));
+      continue;
+    }
+    EachMark(stretch.marks, [&](size_t index) {
+      const size_t part = moving >> index & 1;
+      parted_[part].PushBack(parts[part], {}, Delivery(stretch[index]), seats);
     });
-  };
-  std::vector<Delivery> taken;
-  taken.reserve(last - first + 1);
-  each_place([&](Run& run, size_t place) { taken.push_back(run.Take(place)); });
-  change(taken);
-  auto next = taken.begin();
-  each_place([&](Run& run, size_t place) { run.Put(place, std::move(*next++)); });
+  }
+  const auto passed_end = Writable(StretchFrom(numbers.front()));
+  for (auto passed = Writable(StretchFrom(first)); passed != passed_end; ++passed)
+    passed->first.value += numbers.size();
+  Insert(numbers.front() + numbers.size(), std::move(parts[0]));
+  Insert(first, std::move(parts[1]));
+}
+
+void Deliveries::Insert(DeliveryNumber first, std::vector<Stretch> stretches) {
+  if (stretches.empty()) return;
+  const auto place = StretchFrom(first);
+  for (Stretch& stretch : stretches) stretch.first = std::exchange(first, first + stretch.count);
+  queue_.insert(place, std::move_iterator{stretches.begin()}, std::move_iterator{stretches.end()});
 }
 
 const Delivery* Deliveries::Find(DeliveryNumber number) const {

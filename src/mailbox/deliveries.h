@@ -75,7 +75,8 @@ class Deliveries {
   // These three are for ranges that have not been offered, and so have no gaps. CloseUp renumbers what follows a cut.
   std::vector<Stretch> Cut(DeliveryNumber first, DeliveryNumber last);
   void CloseUp(DeliveryNumber first, DeliveryNumber last);
-  void Rearrange(DeliveryNumber first, DeliveryNumber last, absl::FunctionRef<void(std::vector<Delivery>&)> change);
+  // Those ascending numbers become `first` and the next, and all that they pass moves back.
+  void MoveForward(DeliveryNumber first, std::span<const DeliveryNumber> numbers, uint32_t seats);
 
   const Delivery* Find(DeliveryNumber number) const;
   std::optional<DeliveryNumber> LastThrough(DeliveryNumber number) const;
@@ -94,11 +95,13 @@ class Deliveries {
   bool IsOld(DeliveryNumber number) const { return queue_.empty() || number < queue_.front().first; }
   void SplitBefore(DeliveryNumber number);
   void MoveFirstToTree();
+  void Insert(DeliveryNumber first, std::vector<Stretch> stretches);  // into a gap of their size
 
   Tree old_;  // all before the queue
   Queue queue_;
   RunWriter back_;
   RunWriter front_;
+  std::array<RunWriter, 2> parted_;  // for those of a stretch that stay, and those that move forward
 };
 
 bool Deliveries::EachStretch(DeliveryNumber after, DeliveryNumber through, auto&& wanted, auto&& visit) const {

@@ -34,6 +34,17 @@ void Mailbox::Append(Stretch&& stretch, bool may_have_notices) {
   deliveries_.PushBack(std::move(stretch));
 }
 
+void Mailbox::Append(const std::shared_ptr<const ReturnedQueue>& queue) {
+  associations_->ChargeUnread({}, queue->charge());
+  failed_send_bytes_ += queue->charge();
+  failed_sends_.Add(queue);
+  const auto run = std::make_shared<Run>(queue);
+  for (uint32_t place = 0; place < queue->size(); place += Run::kMostPlaces) {
+    const auto count = static_cast<uint8_t>(std::min(Run::kMostPlaces, queue->size() - place));
+    Append(Stretch{.run = run, .marks = MarksBelow(count), .place = place, .count = count}, /*may_have_notices=*/false);
+  }
+}
+
 void Mailbox::Claim(InstanceId owner) {
   if (owner != position_.owner) Retire({{Seat{.instance = position_.owner, .last_request = position_.last_request}}});
   position_.owner = owner;
@@ -101,15 +112,7 @@ bool Mailbox::Reorder(const Overtaken& fact) {
   const DeliveryNumber first = std::max(fact.after, before_first_).next();
   const std::span<const DeliveryNumber> here(std::ranges::lower_bound(by, first), by.end());
   if (here.empty()) return true;
-  deliveries_.Rearrange(first, here.back(), [&](std::vector<Delivery>& all) {
-    std::vector<Delivery> carried;
-    for (const DeliveryNumber number : here) carried.push_back(std::move(all[number - first]));
-    const auto at = [&](DeliveryNumber number) { return all.begin() + static_cast<ptrdiff_t>(number - first); };
-    auto gap_end = all.end();
-    for (size_t index = here.size(); index-- > 0;)
-      gap_end = std::move_backward(at(index == 0 ? first : here[index - 1].next()), at(here[index]), gap_end);
-    std::ranges::move(carried, all.begin());
-  });
+  deliveries_.MoveForward(first, here, position_.seats.size());
   if (fact.after >= before_first_) return true;
   before_first_ = before_first_ + here.size();
   for (const Stretch& stretch : deliveries_.Cut(first, before_first_))
@@ -296,9 +299,8 @@ const Down* Mailbox::NextClosingAfter(AssociationId id) const {
 }
 
 RequestNumber Mailbox::BeforeFailedSendsOf(AssociationId id, RequestNumber through) const {
-  const auto first = failed_sends_.lower_bound({id, RequestNumber{1}});
-  if (first == failed_sends_.end() || first->first != id) return through;
-  return std::min(through, {first->second.value - 1});
+  const std::optional<RequestNumber> lowest = failed_sends_.LowestOf(id);
+  return lowest ? std::min(through, {lowest->value - 1}) : through;
 }
 
 void Mailbox::ChecksumIfBehindBacklog(const Delivery& delivery) const {
@@ -319,7 +321,7 @@ void Mailbox::Enter(const Delivery& delivery) {
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
                [&](const SendFailed& failed) {
                  failed_send_bytes_ += delivery.charge();
-                 failed_sends_.emplace(failed.association, failed.send.number);
+                 failed_sends_.Add(failed.association, failed.send.number);
                },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
@@ -331,7 +333,7 @@ void Mailbox::Leave(const Delivery& delivery) {
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
                [&](const SendFailed& failed) {
                  failed_send_bytes_ -= delivery.charge();
-                 failed_sends_.extract(std::pair(failed.association, failed.send.number));
+                 failed_sends_.Remove(failed.association, failed.send.number);
                },
                [&](const Down& down) { closing_.erase(down.info.id); }}(content);
   });

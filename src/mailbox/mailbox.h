@@ -35,6 +35,7 @@ class Mailbox {
   void Append(Received&& message);
   void Append(Notice notice);
   void Append(Stretch&& stretch, bool may_have_notices);  // whose messages are charged
+  void Append(const std::shared_ptr<const ReturnedQueue>& queue);
   void Claim(InstanceId owner);
   void Regroup(std::span<const WorkerId> workers);
   [[nodiscard]] bool PassSeat(uint32_t seat, WorkerId worker);
@@ -79,10 +80,7 @@ class Mailbox {
   size_t failed_send_bytes() const { return failed_send_bytes_; }
   // The highest number up to `through` that lies before every send of that association whose notice is here.
   RequestNumber BeforeFailedSendsOf(AssociationId id, RequestNumber through) const;
-  bool HasFailedRelayedSends(AssociationId id) const {
-    const auto first = failed_sends_.lower_bound({id, sctp::kFirstRelayed});
-    return first != failed_sends_.end() && first->first == id;
-  }
+  bool HasFailedRelayedSends(AssociationId id) const { return failed_sends_.HasRelayed(id); }
 
   // As of its last commit, the application knows the live associations, less those opening, plus those closing.
   bool IsOpening(AssociationId id) const { return opening_.contains(id); }
@@ -117,7 +115,7 @@ class Mailbox {
   std::vector<sctp::AssociationInfo> moved_downs_;
   mutable std::vector<std::weak_ptr<DeliveryNumber>> bookmarks_;
   size_t failed_send_bytes_ = 0;
-  absl::btree_multiset<std::pair<AssociationId, RequestNumber>> failed_sends_;
+  FailedSendNumbers failed_sends_;
 };
 
 }  // namespace hitless::mailbox

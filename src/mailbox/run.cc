@@ -22,7 +22,6 @@ Run::~Run() {
 }
 
 void Run::Put(size_t place, Delivery&& delivery) {
-  notices_ &= ~(Marks{1} << place);
   if (const Received* const message = delivery.received()) {
     seat_of_[place] = SeatOf(*message, seats_);
     frame_sizes_[place] = FrameSizeOf(Received{}) + delivery.size();
@@ -33,7 +32,10 @@ void Run::Put(size_t place, Delivery&& delivery) {
   deliveries_[place] = std::move(delivery);
 }
 
+uint32_t Run::FrameSizeOfReturned(size_t place) const { return FrameSizeOf(SendFailed{}) + (*queue_)[place].size(); }
+
 Marks Run::MessagesOf(Share share, size_t first, size_t count) {
+  if (queue_) return 0;
   if (seats_ != share.seats) {
     seats_ = share.seats;
     for (size_t place = 0; place < places(); ++place) {

@@ -3,7 +3,7 @@
 #include <bit>
 #include <memory>
 
-#include "mailbox/delivery.h"
+#include "mailbox/failed_sends.h"
 
 namespace hitless::mailbox {
 
@@ -27,6 +27,8 @@ struct Maker {
 // then, so any thread that has a reference may read those that have been offered. See journal/runs.md.
 //
 // What the loop needs to know of each is kept apart, in five bytes, so that it never fetches a delivery's own line.
+//
+// A ReturnedQueue is one run, however long it is.
 class Run {
  public:
   static constexpr size_t kMostPlaces = 64;
@@ -35,23 +37,27 @@ class Run {
   static constexpr size_t kMostBytes = 24 * kKiB;
 
   Run(size_t places, Maker made_by, uint32_t seats) : maker(made_by), seats_(seats), deliveries_(places) {}
+  explicit Run(std::shared_ptr<const ReturnedQueue> queue) : seats_(0), queue_(std::move(queue)) {}
   ~Run();
 
-  size_t places() const { return deliveries_.size(); }
-  const Delivery& operator[](size_t place) const { return deliveries_[place]; }
+  size_t places() const { return deliveries_.size(); }  // that can be put
+  const Delivery& operator[](size_t place) const { return queue_ ? (*queue_)[place] : deliveries_[place]; }
+  const ReturnedQueue* returned_queue() const { return queue_.get(); }
   void Put(size_t place, Delivery&& delivery);
-  Delivery Take(size_t place) { return std::move(deliveries_[place]); }  // one that has not been offered
 
-  uint32_t FrameSizeAt(size_t place) const { return frame_sizes_[place]; }
-  Marks notices() const { return notices_; }
+  uint32_t FrameSizeAt(size_t place) const { return queue_ ? FrameSizeOfReturned(place) : frame_sizes_[place]; }
+  Marks NoticesFrom(size_t place) const { return queue_ ? ~Marks{0} : notices_ >> place; }
   // The messages of a worker's share, among the `count` places from `first` on, which has the lowest bit.
   Marks MessagesOf(Share share, size_t first, size_t count);
 
   Maker maker;
 
  private:
+  uint32_t FrameSizeOfReturned(size_t place) const;
+
   uint32_t seats_;                    // that `seat_of_` is for
   std::vector<Delivery> deliveries_;  // Its size never changes.
+  std::shared_ptr<const ReturnedQueue> queue_;
   Marks notices_ = 0;
   std::array<uint8_t, kMostPlaces> seat_of_{};
   std::array<uint32_t, kMostPlaces> frame_sizes_{};
@@ -65,7 +71,7 @@ struct Stretch {
   DeliveryNumber last() const { return first + (count - 1); }
   size_t size() const { return std::popcount(marks); }
   const Delivery& operator[](size_t index) const { return (*run)[place + index]; }
-  Marks notices() const { return marks & run->notices() >> place; }
+  Marks notices() const { return marks & run->NoticesFrom(place); }
   Marks MarksThrough(DeliveryNumber number) const { return number < first ? 0 : MarksBelow(number - first + 1); }
   Stretch Only(Marks some) const { return {run, first, marks & some, place, count}; }
   void Each(auto&& visit) const {
@@ -74,9 +80,9 @@ struct Stretch {
 
   std::shared_ptr<Run> run;  // may be null if it has no marks
   DeliveryNumber first;
-  Marks marks = 0;    // those that it has; the lowest bit is for `first`
-  uint8_t place = 0;  // of `first`
-  uint8_t count = 0;  // of numbers
+  Marks marks = 0;     // those that it has; the lowest bit is for `first`
+  uint32_t place = 0;  // of `first`
+  uint8_t count = 0;   // of numbers
 };
 
 // Fills one run after another.
@@ -88,7 +94,7 @@ class RunWriter {
   // the two. `seats` is how many workers the mailbox has.
   const Delivery& PushBack(auto& stretches, DeliveryNumber number, Delivery&& delivery, uint32_t seats) {
     MakeRoom(delivery, seats);
-    const auto place = static_cast<uint8_t>(used_++);
+    const auto place = static_cast<uint32_t>(used_++);
     if (stretches.empty() || stretches.back().run != run_ || stretches.back().place + stretches.back().count != place)
       stretches.push_back({.run = run_, .first = number, .place = place});
     Stretch& stretch = stretches.back();
@@ -97,7 +103,7 @@ class RunWriter {
   }
   const Delivery& PushFront(auto& stretches, DeliveryNumber number, Delivery&& delivery) {
     MakeRoom(delivery, 0);
-    const auto place = static_cast<uint8_t>(run_->places() - ++used_);
+    const auto place = static_cast<uint32_t>(run_->places() - ++used_);
     if (stretches.empty() || stretches.front().run != run_ || stretches.front().place != place + 1)
       stretches.push_front({.run = run_});
     Stretch& stretch = stretches.front();

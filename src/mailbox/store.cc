@@ -202,6 +202,10 @@ void Store::OnSendFailed(const std::string& application, AssociationId id, sctp:
   Open(application).Append(SendFailed{id, outcome, std::move(send)});
 }
 
+void Store::OnSendsFailed(const std::string& application, AssociationId id, sctp::UnconfirmedSends&& sends) {
+  Open(application).Append(std::make_shared<const ReturnedQueue>(id, std::move(sends)));
+}
+
 void Store::OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
                    sctp::MayBeMissing missing, const sctp::AbortCause& cause) {
   const RequestNumber last_queued = associations_->SendingOf(id).value().last_queued;

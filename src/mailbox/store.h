@@ -70,8 +70,8 @@ class Store : public sctp::User {
   void OnUp(const std::string& application, const sctp::AssociationInfo& info) override;
   void OnMessage(const std::string& application, AssociationId id, sctp::Message message, sctp::Extent tsns) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
-  void OnSendFailed(const std::string& application, AssociationId id, sctp::Send send,
-                    sctp::SendOutcome outcome) override;
+  void OnSendFailed(const std::string& application, AssociationId id, sctp::Send send, sctp::SendOutcome outcome);
+  void OnSendsFailed(const std::string& application, AssociationId id, sctp::UnconfirmedSends&& sends) override;
   void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason, sctp::MayBeMissing missing,
               const sctp::AbortCause& cause) override;
   void OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) override;

@@ -1,5 +1,6 @@
 #include "node/ingress.h"
 
+#include "sctp/context/work.h"
 #include "sctp/standby.h"
 
 namespace hitless::node {
@@ -10,8 +11,8 @@ namespace {
 constexpr size_t kFewestQueuedPacketsPerTurn = 128;
 constexpr size_t kMostQueuedPacketsPerTurn = 1024;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
-// One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
-// follower that lacks them. When a network heals, every association gets such a packet at once.
+// The last fragment of a message releases all its others, which are restated first to each follower that lacks them.
+// This also bounds what the packets that fill small holes release. See CostlyPackets for the large ones.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
 // A report of the load costs as much as a small packet does, and its limits are far coarser than this.
 constexpr size_t kBytesBetweenReports = 4 * kKiB;
@@ -102,14 +103,37 @@ Instant Ingress::ProcessLeft() {
 }
 
 Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  const std::optional<CostlyPackets::Name> costly = CostlyPackets::NameOf(store_, datagram);
+  if (!costly || costly_.MayGoAtOnce(context_.watch.now())) return Take(datagram, arrival, costly.has_value());
+  if (!datagram.IsIntact()) return Take(datagram, arrival, /*is_costly=*/false);  // It must not stand for a repeat.
+  context_.counters.packets_shed += !costly_.Push(context_.watch.awake(), *costly, datagram, arrival);
+  const bool waits_long = costly_.busy_since() <= context_.watch.awake() - kLongCommit;
+  if (waits_long && !keep_alive_.is_active() && arrival != sctp::Arrival::kReplayed) keep_alive_.OnPacket(datagram);
+  return sctp::work::kPacket;
+}
+
+Duration Ingress::Take(const sctp::Datagram& datagram, sctp::Arrival arrival, bool is_costly) {
   const Duration work_before = engine_.work();
-  const size_t held = store_.held_bytes();
+  const size_t held = store_.held_bytes(), outbound = store_.outbound_bytes();
   const sctp::Evidence evidence = engine_.OnPacket(context_.watch.now(), datagram, arrival);
   if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.peers.OnPacket();
   const size_t assembled = held - std::min(held, store_.held_bytes());
-  assembled_this_turn_ += assembled;
+  if (is_costly) {
+    const size_t returned = outbound - std::min(outbound, store_.outbound_bytes());
+    costly_.Charge(context_.watch.now(), sctp::WorkPace::OfReleasing(assembled, returned));
+  } else {
+    assembled_this_turn_ += assembled;
+  }
   NoteBytes(datagram.packet.size(), assembled);
   return engine_.work() - work_before;
+}
+
+// An association that they wake must be flushed, which the rest of the turn does.
+void Ingress::TakeCostly() {
+  while (context_.load.pace().processes_packets && costly_.due_at() <= context_.watch.now()) {
+    const PacketQueue::Entry entry = costly_.Pop();
+    Take({entry.route, entry.packet}, entry.arrival, /*is_costly=*/true);
+  }
 }
 
 void Ingress::NoteBytes(size_t read, size_t assembled) {
@@ -184,6 +208,7 @@ Instant Ingress::ProcessQueued() {
   // Output leaves at the end of a turn. What a sync has just allowed must not wait for a thousand more packets.
   const bool has_synced = std::exchange(wal_syncs_seen_, context_.log.wal_syncs) != context_.log.wal_syncs;
   if (std::exchange(took_queued_, false) && has_synced) return context_.watch.now();
+  TakeCostly();
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
   queued_per_turn_ =
       queued_.empty() ? 0 : std::clamp(2 * queued_per_turn_, kFewestQueuedPacketsPerTurn, kMostQueuedPacketsPerTurn);
@@ -200,13 +225,16 @@ Instant Ingress::ProcessQueued() {
 }
 
 Instant Ingress::EndTurn(Duration gate_shut_for) {
-  keep_alive_.OnGateShutFor(gate_shut_for);
+  if (context_.load.pace().processes_packets) had_room_at_ = context_.watch.awake();
+  const AwakeTime kept_since = std::min(had_room_at_, queued_.oldest());
+  keep_alive_.Note(gate_shut_for, context_.watch.AwakeSince(kept_since));
   assembled_this_turn_ = 0;
   engine_.OnLateness(context_.watch.now(), PacketsWait() + context_.load.host().threads_wait + gate_shut_for);
   shares_.SetBehind(context_.load.pace().defers_inits || gate_shut_for >= kLongCommit);
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
   if (!wants_input()) return kNever;
-  return queued_.empty() ? deferred_due : context_.watch.now();
+  return queued_.empty() ? std::min(deferred_due, std::max(costly_.due_at(), context_.watch.now()))
+                         : context_.watch.now();
 }
 
 Duration Ingress::PacketsWait() const {

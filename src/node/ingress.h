@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "node/costly_packets.h"
 #include "node/egress.h"
 #include "node/fair_queue.h"
 #include "node/input_queue.h"
@@ -67,6 +68,8 @@ class Ingress {
   uint64_t packets_admitted() const;
   // Returns the work that it took.
   Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  Duration Take(const sctp::Datagram& datagram, sctp::Arrival arrival, bool is_costly);
+  void TakeCostly();
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;
   // Whether the peer could as well have sent it to this machine.
@@ -81,6 +84,7 @@ class Ingress {
   KeepAlive keep_alive_;
   std::function<void()> report_load_;
   InputQueue queued_;  // while nobody's packets can be taken
+  CostlyPackets costly_;
   size_t queued_this_turn_ = 0;
   size_t queued_per_turn_ = 0;  // that are processed, on top of those
   FairQueue shares_{store_, context_.counters, context_.environment, std::bind_front(&Ingress::Process, this),
@@ -91,6 +95,7 @@ class Ingress {
   bool took_queued_ = false;        // in the last turn
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   size_t unreported_bytes_ = 0;
+  AwakeTime had_room_at_ = context_.watch.awake();
   AwakeTime received_at_ = kLongAgoAwake;
 };
 

@@ -5,6 +5,7 @@
 #include "sctp/containers/prefetch.h"
 #include "sctp/dispatcher.h"
 #include "sctp/handshake/order_desk.h"
+#include "sctp/sweeps/abort_sweep.h"
 #include "sctp/sweeps/absence_sweep.h"
 #include "sctp/sweeps/invitation_sweep.h"
 #include "sctp/sweeps/peer_sweep.h"
@@ -41,6 +42,7 @@ struct Engine::Parts {
   InvitationSweep invitation_sweep{context, association_table};
   PeerSweep peer_sweep{context, association_table};
   AbsenceSweep absence_sweep{context, association_table};
+  AbortSweep abort_sweep{context, association_table};
 };
 
 Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
@@ -84,6 +86,7 @@ void Engine::Send(std::unique_ptr<Sends> sends) { parts_->association_table.Send
 Answer Engine::Take(const std::string& application, const Order& order) {
   HITLESS_ASSERT(order.IsValid());
   Settle();
+  parts_->abort_sweep.MakeWayFor(order);
   return parts_->orders.Take(application, order);
 }
 
@@ -92,14 +95,12 @@ void Engine::SkipIdsTo(AssociationId next) {
 }
 
 void Engine::Shutdown(AssociationId id) {
-  if (const Tcb* const tcb = parts_->FindIfUp(id)) parts_->association_table.Attend(*tcb).Shutdown();
+  const Tcb* const tcb = parts_->FindIfUp(id);
+  if (tcb && !parts_->common.store.to_abort().contains(id)) parts_->association_table.Attend(*tcb).Shutdown();
 }
 
 void Engine::Abort(AssociationId id) {
-  if (const Tcb* const tcb = parts_->FindIfUp(id)) {
-    parts_->association_table.Close(*tcb, {CloseReason::kApplicationAborted, "the application aborted it",
-                                           Objection{wire::CauseCode::kUserInitiatedAbort}});
-  }
+  if (const Tcb* const tcb = parts_->FindIfUp(id)) parts_->abort_sweep.Abort(*tcb);
 }
 
 void Engine::AbortInDoubt(AssociationId id) {
@@ -121,8 +122,8 @@ void Engine::OnWindowOpened(AssociationId id) {
 Instant Engine::Flush(Instant now, Duration linger) {
   parts_->common.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
-  const Instant sweeps = std::min(
-      {parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step(), parts_->absence_sweep.Step()});
+  const Instant sweeps = std::min({parts_->abort_sweep.Step(), parts_->peer_sweep.Step(), parts_->sweep.Step(),
+                                   parts_->invitation_sweep.Step(), parts_->absence_sweep.Step()});
   const Instant associations = parts_->association_table.Flush(linger);
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();

@@ -80,7 +80,31 @@ TEST_F(BehindAFlood, EndOfItsAssociationStaysBehindIt) {
   a().replica->Open("app", 2 * kMiB, "192.0.2.12");
   Run(200ms);
   const Mailbox& mailbox = *a().replica->mailboxes.Find("app");
-  EXPECT_EQ(mailbox.at({mailbox.position().last.value - 1}), Delivery(*mailbox.NextClosingAfter({})));
+  EXPECT_EQ(mailbox.at(mailbox.position().last), Delivery(*mailbox.NextClosingAfter({})));
+}
+
+TEST_F(BehindAFlood, BurstsOfManyPeersAreOvertakenToo) {
+  for (int peer = 20; peer < 40; ++peer) {
+    const AssociationId id = a().replica->Open("app", 2 * kMiB, "192.0.2." + std::to_string(peer));
+    for (int number = 0; number < 1000; ++number) a().replica->Arrive(id, "burst");
+  }
+  a().replica->Arrive(quiet, "quiet");
+  Run(200ms);
+  const Lines texts = ReadAll(StartOwner());
+  EXPECT_LT(std::ranges::find(texts, "quiet") - texts.begin(), 10);
+}
+
+TEST_F(BehindAFlood, FewLargeMessagesAreOvertakenToo) {
+  Application& application = StartOwner({.receive_buffer = 64 * kKiB});
+  for (int peer = 20; peer < 40; ++peer) {
+    const AssociationId id = a().replica->Open("app", 2 * kMiB, "192.0.2." + std::to_string(peer));
+    for (int number = 0; number < 30; ++number) a().replica->Arrive(id, std::string(60'000, 'x'));
+  }
+  Run(50ms);
+  a().replica->Arrive(quiet, "quiet");
+  Run(200ms);
+  const Lines texts = ReadAll(application);
+  EXPECT_LT(std::ranges::find(texts, "quiet") - texts.begin(), 200);
 }
 
 TEST_F(BehindAFlood, PeerWithAnOrdinaryShareIsNotOvertaken) {

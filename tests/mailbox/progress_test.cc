@@ -55,7 +55,11 @@ TEST_F(PerAssociation, SuccessorGetsJustWhatWasNotConsumedAndEachCheckpoint) {
 TEST_F(PerAssociation, OneThatIsNeverConsumedHoldsUpNoOtherAndKeepsItsWindowShut) {
   Application& application = StartOwner({.per_association = true});
   const AssociationId stalled = a().replica->Open(), other = a().replica->Open();
-  for (size_t i = 0; i < frame::kMaxUncommitted + 1000; ++i) a().replica->Arrive(stalled, "x");
+  const AssociationId between = a().replica->Open();  // Otherwise they would be a burst, and be overtaken.
+  for (size_t i = 0; i < frame::kMaxUncommitted + 1000; ++i) {
+    a().replica->Arrive(stalled, "x");
+    if (i % 200 == 0) a().replica->Arrive(between, "x");
+  }
   a().replica->Arrive(other, "through");
   Event last;
   for (int round = 0; round < 10 && (last.As<client::Up>() || last.association() != other.value); ++round) {

@@ -33,9 +33,9 @@ const LeastSizes kLeastSizes = LeastSizesOf(std::type_identity<Variant>());
 
 TEST(Compatibility, FactsOfAssociationsNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<sctp::Fact>,
-            (LeastSizes{{1, 40},  {2, 260}, {3, 9},   {4, 17},  {5, 27},   {6, 31},  {7, 24},  {8, 16},  {9, 35},
-                        {10, 16}, {11, 24}, {12, 13}, {13, 16}, {14, 16},  {24, 3},  {25, 23}, {26, 30}, {27, 8},
-                        {28, 10}, {29, 12}, {30, 4},  {32, 16}, {33, 260}, {34, 31}, {35, 45}}));
+            (LeastSizes{{1, 40},  {2, 260}, {3, 9},   {4, 17},  {5, 27},  {6, 31},   {7, 24},  {8, 16},  {9, 35},
+                        {10, 16}, {11, 24}, {12, 13}, {13, 16}, {14, 16}, {24, 3},   {25, 23}, {26, 30}, {27, 8},
+                        {28, 10}, {29, 12}, {30, 4},  {31, 8},  {32, 16}, {33, 260}, {34, 31}, {35, 45}}));
 }
 
 TEST(Compatibility, FactsOfMailboxesNeedNoMoreThanEarlierBuildsWrite) {

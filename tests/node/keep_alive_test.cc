@@ -58,6 +58,29 @@ TEST_F(FrozenDisk, OutageThatLastsIsNotHidden) {
   EXPECT_EQ(heard_[ChunkType::kCookieAck] + heard_[ChunkType::kHeartbeatAck], 0);
 }
 
+// Output keeps leaving, but each packet waits long for room in the log.
+TEST(SlowDisk, PeerWhosePacketsWaitGetsSignsOfLife) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  std::vector<uint32_t> tags;
+  for (pair.peer_port = 6000; pair.peer_port < 6020; ++pair.peer_port) tags.push_back(pair.Open(Side::kA).value());
+  pair.RunFor(100ms);
+  pair.sound_disk = Side::kA;
+  pair.sound_kib_takes = 20us;
+  int signs = 0;
+  pair.on_packet = [&](Side, const sim::Packet& packet) { signs += packet.Has(ChunkType::kCookieAck) ? 1 : 0; };
+  for (uint32_t tsn = 1; tsn <= 100; ++tsn, pair.RunFor(pair.tick)) {
+    pair.peer_port = 6000;
+    for (const uint32_t tag : tags) {
+      pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 60 * kKiB));
+      ++pair.peer_port;
+    }
+  }
+  EXPECT_GT(signs, 0);
+}
+
 // The standby is awaited for up to 1 s, which is longer than a carrier's peer bears silence.
 TEST(LargeCommit, LeavesNoPeerUnansweredFor550Ms) {
   fuzz::SmallPair pair;

@@ -54,7 +54,7 @@ class Footprint : public ::testing::Test, Recorder, PacketSink, Random, EventLog
   void OnUp(const std::string&, const AssociationInfo&) override {}
   void OnMessage(const std::string&, AssociationId, Message, Extent) override {}
   void OnConfirmed(const std::string&, AssociationId, RequestNumber) override {}
-  void OnSendFailed(const std::string&, AssociationId, sctp::Send, SendOutcome) override {}
+  void OnSendsFailed(const std::string&, AssociationId, UnconfirmedSends&&) override {}
   void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing, const AbortCause&) override {}
 
   std::mt19937_64 generator;

@@ -58,6 +58,13 @@ struct Closed {
   }
 };
 
+// From FormatLevel::k3_1 on. The application has aborted the association, which takes no more sends and soon ends.
+struct AbortOrdered {
+  static constexpr uint8_t kType = 31;
+  AssociationId id;
+  static void Fields(auto& self, auto&& visit) { visit(self.id); }
+};
+
 // The common case: one chunk is a whole message, and its turn has come.
 struct MessageReceived {
   static constexpr uint8_t kType = 5;
@@ -233,7 +240,7 @@ using Fact =
     std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
                  ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
                  AsconfAnswered, Reaffiliated, DirectivesChanged, TombstonesRestated, ImageRestated, ChunkRestated,
-                 SendRestated, ListeningChanged, HoldChanged, PathMtuLowered, PeersCounted, ChunkRefused>;
+                 SendRestated, ListeningChanged, HoldChanged, PathMtuLowered, PeersCounted, ChunkRefused, AbortOrdered>;
 
 class Recorder {
  public:

@@ -36,6 +36,17 @@ struct OutboundPosition {
   }
 };
 
+// What an association that has ended leaves of its queue.
+struct UnconfirmedSends {
+  Ring<QueuedSend> sends;
+  size_t bytes = 0;            // in Charge() units
+  std::optional<Tsn> horizon;  // if it is known for sure
+
+  SendOutcome OutcomeAt(size_t index) const {
+    return horizon && sends[index].first_tsn >= *horizon ? SendOutcome::kNeverSent : SendOutcome::kUnknown;
+  }
+};
+
 // The sends that the peer has not yet acknowledged. Each is cut into fragments of one fixed size, so every replica
 // finds the same bytes under the same TSN. A follower that is still catching up lacks some of the oldest.
 class SendQueue {
@@ -51,6 +62,10 @@ class SendQueue {
   bool LowerFragmentSize(size_t size);
   // Of a copy that is being taken apart. It leaves the queue as if that send had never come.
   QueuedSend TakeNewest();
+  UnconfirmedSends TakeAll(bool is_horizon_final) {
+    return {std::move(sends_), std::exchange(bytes_, 0),
+            is_horizon_final ? std::optional(position_.horizon) : std::nullopt};
+  }
 
   bool HasNoneLargerThan(size_t size) const;
   size_t CountBefore(Tsn tsn) const;  // the sends that begin before it

@@ -110,6 +110,7 @@ void Snapshot::RestateImage(const Tcb& tcb, Part& part, Recorder& out) const {
   const std::span<const PeerAsconf> earlier = store_.EarlierAsconfsOf(tcb.id);
   for (const PeerAsconf& each : earlier) out.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});
   if (!earlier.empty()) out.Record(AsconfAnswered{tcb.id, tcb.peer_asconf, /*behind_another=*/true});
+  if (store_.to_abort().contains(tcb.id)) out.Record(AbortOrdered{tcb.id});
   if (tcb.held.empty() && tcb.outbound.sends().empty()) return;
   part.owed.emplace_back(
       tcb.id, Owed{.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}});

@@ -39,11 +39,13 @@ const Tcb* Store::Put(const Image& image) {
   AccountTie account = accounts_.Join(control.peer);
   if (const Tcb* const earlier = table_.Find(control.id)) {
     totals_.queues_lacking -= earlier->outbound.lacks_sends();
+    totals_.stream_bytes -= earlier->stream_bytes();
     accounts_.Leave(earlier->account);
   }
   Tcb& tcb = table_.Put(image);
   tcb.account = std::move(account);
   totals_.queues_lacking += tcb.outbound.lacks_sends();
+  totals_.stream_bytes += tcb.stream_bytes();
   return &tcb;
 }
 
@@ -73,16 +75,15 @@ bool Store::On(const StateChanged& fact, StorePart* part) {
 }
 
 bool Store::On(const Closed& fact) {
-  const Tcb* const tcb = table_.Find(fact.id);
+  Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.reason > CloseReason::kOperatorAborted) return false;
+  totals_.outbound_bytes -= tcb->outbound.bytes();
+  totals_.applications[totals_.PlaceOf(tcb->application)].outbound_bytes -= tcb->outbound.bytes();
+  totals_.queues_lacking -= tcb->outbound.lacks_sends();
   if (tcb->is_up()) {
-    const bool horizon_is_final = !fact.horizon_unknown && !fact.may_be_undone;
-    const Ring<QueuedSend>& sends = tcb->outbound.sends();
-    for (size_t i = 0; i < sends.size(); ++i) {
-      const bool never_sent = horizon_is_final && sends[i].first_tsn >= tcb->outbound.position().horizon;
-      user_.OnSendFailed(tcb->application, fact.id, sends[i].send,
-                         never_sent ? SendOutcome::kNeverSent : SendOutcome::kUnknown);
-    }
+    const bool is_horizon_final = !fact.horizon_unknown && !fact.may_be_undone;
+    if (!tcb->outbound.sends().empty())
+      user_.OnSendsFailed(tcb->application, fact.id, tcb->outbound.TakeAll(is_horizon_final));
     user_.OnDown(tcb->application, fact.id, fact.reason,
                  {fact.inbound_may_be_missing, fact.horizon_unknown, fact.unconfirmed}, fact.cause);
     --associations_up_;
@@ -98,12 +99,17 @@ bool Store::On(const Closed& fact) {
   tcb->account->held_bytes -= tcb->held.bytes();
   accounts_.Bequeath(fact.id, tcb->account, tcb->unread);
   accounts_.Leave(tcb->account);
-  totals_.outbound_bytes -= tcb->outbound.bytes();
-  totals_.applications[totals_.PlaceOf(tcb->application)].outbound_bytes -= tcb->outbound.bytes();
-  totals_.queues_lacking -= tcb->outbound.lacks_sends();
+  totals_.stream_bytes -= tcb->stream_bytes();
   totals_.long_send_queues -= tcb->has_long_send_queue;
   earlier_asconfs_.erase(fact.id);
+  to_abort_.erase(fact.id);
   table_.Erase(fact.id);
+  return true;
+}
+
+bool Store::On(const AbortOrdered& fact) {
+  if (!TouchIfUp(fact.id)) return false;
+  to_abort_.insert(fact.id);
   return true;
 }
 
@@ -223,7 +229,7 @@ std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
                  .streams = static_cast<uint16_t>(position.next_ssn.size()),
                  .queued = tcb->outbound.bytes(),
                  .buffer = tcb->group.send_buffer,
-                 .open = tcb->state == State::kEstablished,
+                 .open = IsOpen(*tcb),
                  .last_queued = position.last_queued,
                  .last_confirmed = position.last_confirmed};
 }
@@ -287,7 +293,7 @@ bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
 bool operator==(const Store& a, const Store& b) {
   const auto summary = [](const Store& store) {
     return std::tie(store.secret_, store.next_id_, store.first_since_wal_, store.leftovers_, store.tombstones_,
-                    store.directives_, store.orders_, store.earlier_asconfs_, store.associations_up_,
+                    store.directives_, store.orders_, store.to_abort_, store.earlier_asconfs_, store.associations_up_,
                     store.totals_.unread_bytes, store.totals_.held_bytes, store.totals_.outbound_bytes);
   };
   if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;

@@ -77,8 +77,7 @@ class Store {
   // Whether an association takes such a send.
   bool Takes(AssociationId id, std::string_view application, uint16_t stream) const {
     const Tcb* const tcb = table_.Find(id);
-    return tcb && tcb->state == State::kEstablished && tcb->application == application &&
-           stream < tcb->outbound.position().next_ssn.size();
+    return tcb && IsOpen(*tcb) && tcb->application == application && stream < tcb->outbound.position().next_ssn.size();
   }
   // Otherwise none holds twice its buffer.
   bool has_long_send_queues() const { return totals_.long_send_queues > 0; }
@@ -95,6 +94,7 @@ class Store {
   size_t unread_bytes() const { return totals_.unread_bytes; }  // It wraps if more is refunded than was charged.
   size_t held_bytes() const { return totals_.held_bytes; }
   size_t outbound_bytes() const { return totals_.outbound_bytes; }
+  size_t stream_bytes() const { return totals_.stream_bytes; }  // of the images of associations with many streams
   size_t OutboundBytesOf(std::string_view application) const;
 
   const TcbTable& table() const { return table_; }
@@ -105,6 +105,8 @@ class Store {
   // The answers before the TCB's own to ASCONFs that may be repeated in one packet with it (RFC 5061, 5.2).
   std::span<const PeerAsconf> EarlierAsconfsOf(AssociationId id) const;
   const StandingOrders& orders() const { return orders_; }
+  // An application has aborted these, and they are yet to end.
+  const absl::btree_set<AssociationId>& to_abort() const { return to_abort_; }
   bool founded() const { return next_id_ != AssociationId{}; }
   const Secret& secret() const { return secret_; }
   AssociationId next_id() const { return next_id_; }
@@ -119,11 +121,16 @@ class Store {
   friend bool operator==(const Store& a, const Store& b);
 
  private:
+  bool IsOpen(const Tcb& tcb) const {
+    return tcb.state == State::kEstablished && (to_abort_.empty() || !to_abort_.contains(tcb.id));
+  }
+
   // store.cc: associations come and go.
   bool On(const Founded& fact);
   bool On(const Opened& fact);
   bool On(const StateChanged& fact, StorePart* part = nullptr);
   bool On(const Closed& fact);
+  bool On(const AbortOrdered& fact);
   bool On(const AddressesChanged& fact, StorePart* part = nullptr);
   bool On(const SteeringChanged& fact, StorePart* part = nullptr);
   bool On(const AsconfAnswered& fact);
@@ -171,6 +178,7 @@ class Store {
   PeerAccounts accounts_;
   Directives directives_;
   StandingOrders orders_;
+  absl::btree_set<AssociationId> to_abort_;
   absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
   bool has_deferred_ = false;

@@ -69,6 +69,7 @@ void Store::Join(StorePart& part) {
   Totals& added = part.totals_;
   totals_.unread_bytes += std::exchange(added.unread_bytes, 0);
   totals_.held_bytes += std::exchange(added.held_bytes, 0);
+  totals_.stream_bytes += std::exchange(added.stream_bytes, 0);
   totals_.queues_lacking += std::exchange(added.queues_lacking, 0);
   totals_.outbound_bytes += std::exchange(added.outbound_bytes, 0);
   totals_.long_send_queues += std::exchange(added.long_send_queues, 0);
@@ -87,7 +88,9 @@ Tcb* Store::TouchIfUp(AssociationId id, StorePart* part) {
 }
 
 void Store::Deliver(Tcb& tcb, Message&& message, Extent tsns, StorePart* part) {
+  const size_t stream_bytes = tcb.inbound.next_ssn.extra_bytes();
   if (!message.unordered) tcb.inbound.next_ssn.Advance(message.stream);
+  TotalsIn(part).stream_bytes += tcb.inbound.next_ssn.extra_bytes() - stream_bytes;
   NoteProtocol(tcb, message.payload_protocol);
   PeerUsage& peer = UsageOf(tcb, part);
   ++peer.counters.messages_received;
@@ -172,7 +175,10 @@ bool Store::On(SendQueued fact, StorePart* part) {
   const uint32_t payload_protocol = fact.send.message.payload_protocol;
   const size_t size = fact.send.message.payload.size();
   const auto push = [&](SendQueue& queue) {
-    return tcb->state == State::kEstablished && queue.Push(std::move(fact.send));
+    const size_t stream_bytes = queue.position().next_ssn.extra_bytes();
+    const bool fits = tcb->state == State::kEstablished && queue.Push(std::move(fact.send));
+    TotalsIn(part).stream_bytes += queue.position().next_ssn.extra_bytes() - stream_bytes;
+    return fits;
   };
   if (!ChangeSendQueue(tcb, push, part)) return false;
   NoteProtocol(*tcb, payload_protocol);

@@ -23,6 +23,7 @@ class Totals {
   size_t unread_bytes = 0;
   size_t held_bytes = 0;
   size_t outbound_bytes = 0;
+  size_t stream_bytes = 0;    // see SsnByStream::extra_bytes
   size_t queues_lacking = 0;  // how many send queues are still to be restated
   size_t long_send_queues = 0;
   std::vector<Application> applications;

@@ -57,6 +57,7 @@ struct Tcb : Control {
     image.inbound = inbound;
     image.outbound = outbound.position();
   }
+  size_t stream_bytes() const { return inbound.next_ssn.extra_bytes() + outbound.position().next_ssn.extra_bytes(); }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
   // These ask the cache for what it takes to refund a message, size a window, queue a send, apply any fact

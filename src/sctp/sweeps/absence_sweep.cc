@@ -14,7 +14,8 @@ Instant AbsenceSweep::Step() {
     const Tcb* const tcb = context_.store.table().After(walked_);
     walked_ = tcb != nullptr ? tcb->id : AssociationId{};
     if (tcb == nullptr) return next_step_ = context_.now + kBetweenRounds;
-    visits += Visit(*tcb) ? kVisitsForAClose : 1;
+    const size_t held = tcb->outbound.sends().size() + tcb->held.chunks().size();
+    visits += Visit(*tcb) ? kVisitsForAClose + held / kVisitsForAClose : 1;
   }
   return next_step_ = context_.now + kBetweenSteps;
 }

@@ -31,6 +31,8 @@ class SsnByStream {
   }
   bool AreAllFirst() const { return std::ranges::all_of(pages_, &Page::is_unused); }
   bool IsValid() const;
+  // What it takes beyond the one page that most associations have.
+  size_t extra_bytes() const { return (std::max<size_t>(pages_.size(), 1) - 1) * sizeof(Page); }
 
   friend bool operator==(const SsnByStream& a, const SsnByStream& b);
   static void Fields(const SsnByStream& self, auto&& write) { write(kPagesFollow | self.streams_, self.pages_); }

@@ -130,6 +130,8 @@ class UserPart : public MessageSink {
   virtual void Join() = 0;
 };
 
+struct UnconfirmedSends;
+
 class User : public MessageSink {
  public:
   // These two are called in a fork, and only by a store that is told to DeferTo shards.
@@ -138,8 +140,8 @@ class User : public MessageSink {
   virtual void DoDeferred(size_t /*shard*/, std::vector<WindowRefund>& /*refunds*/) {}
 
   virtual void OnUp(const std::string& application, const AssociationInfo& info) = 0;
-  // Once for each unconfirmed send, in order, before OnDown.
-  virtual void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) = 0;
+  // Before OnDown, if there are any.
+  virtual void OnSendsFailed(const std::string& application, AssociationId id, UnconfirmedSends&& sends) = 0;
   virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing,
                       const AbortCause& cause) = 0;
   // For a handshake that an order began.

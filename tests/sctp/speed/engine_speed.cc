@@ -74,7 +74,7 @@ class End : Recorder, PacketSink, Random, EventLog, User {
     store_.Refund(id, Charge(message.payload.size()));
   }
   void OnConfirmed(const std::string&, AssociationId, RequestNumber) override {}
-  void OnSendFailed(const std::string&, AssociationId, sctp::Send, SendOutcome) override {}
+  void OnSendsFailed(const std::string&, AssociationId, UnconfirmedSends&&) override {}
   void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing, const AbortCause&) override {}
 
   Config config_;

@@ -83,8 +83,9 @@ void Inbox::OnMessage(const std::string&, AssociationId id, Message message, Ext
 
 void Inbox::OnConfirmed(const std::string&, AssociationId, RequestNumber number) { confirmed = number; }
 
-void Inbox::OnSendFailed(const std::string&, AssociationId, Send send, SendOutcome outcome) {
-  failed_sends.emplace_back(std::move(send), outcome);
+void Inbox::OnSendsFailed(const std::string&, AssociationId, UnconfirmedSends&& failed) {
+  for (size_t index = 0; index < failed.sends.size(); ++index)
+    failed_sends.emplace_back(failed.sends[index].send, failed.OutcomeAt(index));
 }
 
 void Inbox::OnPathChanged(const std::string&, AssociationId, const IpAddress& peer, bool up) {

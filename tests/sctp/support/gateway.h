@@ -24,7 +24,7 @@ struct Inbox : User {
   void OnUp(const std::string& application, const AssociationInfo& info) override;
   void OnMessage(const std::string& application, AssociationId id, Message message, Extent) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
-  void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) override;
+  void OnSendsFailed(const std::string& application, AssociationId id, UnconfirmedSends&& failed) override;
   void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing,
               const AbortCause& cause) override;
   void OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) override;

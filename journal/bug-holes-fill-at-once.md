@@ -1,0 +1,19 @@
+# When many holes filled, healthy peers lost their calls
+
+Found by the outside test of the limits (limits-3).
+
+**How it showed.** 1,400 associations each held 1.5 MB behind a lost chunk, and resent it within 0.4 s. A peer with carrier timers, which had lost no packet, lost 18 to 20 of its 20 associations.
+
+**Cause.** Each packet that filled a hole used up a turn, and all other packets waited behind it in one queue. The fillers were small, so they took the lane for associations with little waiting. Signs of life were given only while the gate was shut, and it was open.
+
+**Fix.** `node::CostlyPackets` holds the packets that may release over 32 KiB: DATA inside a hole, an ABORT, and the cookie of a restart. They are taken from each peer in turn, and are charged for what they have released. Their repeats are dropped, and all other packets overtake them.
+Signs of life are now also given once the node has kept packets waiting for 250 ms, and to the sender of a costly packet that waits. While the gate is open, an association gets one COOKIE ACK in 100 ms at most.
+
+**What we considered.** The report proposed the bulk lane for the fillers. But the lanes take turns by the packet, so the others would have had one packet for each filler, about 300 a second.
+The filler could also be acknowledged at once, and the messages released in slices. Its peer would then not wait. But a successor would have to search every reassembly queue, and a SHUTDOWN would have to wait for the slices. One filler releases at most 8,192 chunks, which takes a few milliseconds.
+
+**Measured.** The script loses no call, and all is delivered in 11.5 s. With 2,000 associations, 3.4 GB and a power cut 2 s into the filling, the healthy peers lost no call and waited at most 1.7 s.
+
+**Cost.** A filler waits for those of other peers, at worst for as long as all take. Packets that wait in the kernel because the cores are too slow still draw no sign of life, since that would add to the overload.
+
+**Tests.** `LongQueues.BystanderOvertakesTheHolesThatFill`, `LongQueues.PeerWhoseFillerWaitsGetsASignOfLife` and `SlowDisk.PeerWhosePacketsWaitGetsSignsOfLife`.

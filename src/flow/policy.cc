@@ -71,7 +71,8 @@ Processor Policy::ProcessorAt(Instant now) const {
 std::optional<Bottleneck> Policy::bottleneck() const {
   using enum Bottleneck;
   if (!allowance().limits() && pace_.requests != Pace::Requests::kOneReadNowAndThen) return std::nullopt;
-  return DisksFill() >= 0.5 ? kDisks : commit_.link_fill >= 0.5 && !is_late() ? kLink : kProcessor;
+  if (DisksFill() >= 0.5 || commit_.wal_is_out_of_room || commit_.sends_fill_wal) return kDisks;
+  return commit_.link_fill >= 0.5 && !is_late() ? kLink : kProcessor;
 }
 
 // What the peers' windows must answer for. A link's backlog is among it, unless requests have clearly made that.
@@ -172,15 +173,16 @@ void Policy::HoldBack() {
   using enum Pace::Requests;
   constexpr Duration kRequestsYieldAt = 8ms;
   // Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
-  constexpr size_t kRationOnFullLink = 2 * kKiB;
+  constexpr size_t kRation = 2 * kKiB;
   const bool had_share = RequestsOverShare() >= 1;
-  const bool link_holds_requests = had_share && commit_.link_fill >= 0.5;
+  const bool is_rationed =
+      (had_share && commit_.link_fill >= 0.5) || commit_.wal_is_out_of_room || commit_.sends_fill_wal;
   const Duration against_requests = had_share ? AnswersWait() : 0s;
-  const bool log_is_full = DisksFill() >= 1 || commit_.gate_bytes >= kGateLimit;
-  pace_.requests = link_holds_requests || log_is_full || against_requests >= 2 * kRequestsYieldAt ? kOneReadNowAndThen
-                   : against_requests >= kRequestsYieldAt                                         ? kOneReadInTurn
-                                                                                                  : kAll;
-  pace_.request_ration = link_holds_requests ? kRationOnFullLink : SIZE_MAX;
+  const bool log_is_full = DisksFill() >= 1 || commit_.gate_bytes >= kGateLimit || commit_.wal_is_out_of_room;
+  pace_.requests = is_rationed || log_is_full || against_requests >= 2 * kRequestsYieldAt ? kOneReadNowAndThen
+                   : against_requests >= kRequestsYieldAt                                 ? kOneReadInTurn
+                                                                                          : kAll;
+  pace_.request_ration = is_rationed ? kRation : SIZE_MAX;
 
   // Handshakes are answered at once, and would have all of the sending.
   const Duration backlog = SendingBacklog();

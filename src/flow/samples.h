@@ -43,6 +43,8 @@ struct CommitLoad {
   size_t wal_bytes = 0;        // that no disk has
   Duration wal_wait{};         // of the oldest of them
   size_t gate_bytes = 0;
+  bool wal_is_out_of_room = false;  // until its snapshot has ended
+  bool sends_fill_wal = false;      // until the peers have acknowledged some
 };
 
 }  // namespace hitless::flow

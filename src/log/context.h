@@ -8,6 +8,14 @@
 
 namespace hitless::log {
 
+// How far the segments on this machine's disk reach, whichever process or copy of the state has written them.
+struct WalStamps {
+  uint64_t first_segment = 0;  // They say nothing once the segments from here on have gone to a spool.
+  Lineage lineage;
+  LogStamp whole;      // of a chain that is whole
+  LogStamp relied_on;  // No output has relied on this disk beyond that.
+};
+
 // What the log needs of its node, and what it knows of the disk. Both outlast every copy of the state.
 struct Context {
   size_t disk_size() const { return std::max(config.disk_size, wal_room); }  // It may have been enlarged.
@@ -31,6 +39,7 @@ struct Context {
   size_t wal_room = SIZE_MAX;         // likewise, with what the WAL has taken already
   size_t mates_disk_size = SIZE_MAX;  // likewise
   uint64_t wal_syncs = 0;
+  WalStamps wal_stamps;
 };
 
 }  // namespace hitless::log

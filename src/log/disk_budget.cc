@@ -22,6 +22,20 @@ size_t TableBytesOf(const Replica& copy, const std::string& application) {
 
 }  // namespace
 
+// Each delivery is restated with its application's name, of which its charge covers only so much.
+size_t UnchargedBytesOf(const Replica& copy) {
+  constexpr size_t kChargedOfName = 11;
+  size_t bytes = copy.standing_bytes() + copy.associations.stream_bytes();
+  for (const auto& [name, mailbox] : copy.mailboxes.mailboxes())
+    bytes += (mailbox.size() + mailbox.aside().size()) * Surplus(name.size(), kChargedOfName);
+  return bytes;
+}
+
+bool DiskBudget::IsOutgrownBySends(DiskRoom room, const Replica& copy, size_t snapshot_size) {
+  const size_t size = std::min(room.now, room.at_most);
+  return snapshot_size > size / 5 * 2 && copy.associations.outbound_bytes() > size / kRoomPerByteToSend;
+}
+
 size_t DiskBudget::RoomFor(const sctp::Config& config) {
   size_t shared = config.receive_memory;
   for (const std::string& name : config.Applications()) shared += config.TableMemoryOf(name);
@@ -47,7 +61,7 @@ bool DiskBudget::FollowRoom(DiskRoom disk) {
 }
 
 bool DiskBudget::FollowCopy(const Replica& copy) {
-  const size_t standing = copy.standing_bytes();
+  const size_t standing = UnchargedBytesOf(copy);
   const size_t ignored = *most_room_ / kRoomPerIgnoredByteHeld;
   if (!copy.mailboxes.has_tables() && standing_bytes_ == 0 && standing <= ignored) return false;
   const auto has_changed = [&](const std::string& name) {

@@ -11,6 +11,9 @@ struct DiskRoom {
   size_t at_most = SIZE_MAX;  // if all other files were removed
 };
 
+// What a snapshot of that copy restates beyond the charges of its messages and sends, and the usual size of its images.
+size_t UnchargedBytesOf(const Replica& copy);
+
 // How much a node may hold, so that its WAL can always be compacted. A segment is removed only once its successor has
 // all that is held, so that must stay under half of the WAL's room. A WAL that has outgrown its room takes no more
 // facts, not even the commits that would shrink it.
@@ -27,6 +30,9 @@ class DiskBudget {
   void Configure(const sctp::Config& configured);
   // Returns whether the limits may have changed. They do not follow every small change of the room, or of the copy.
   bool Follow(DiskRoom room, const Replica& copy);
+
+  // The sends have outgrown their share of a room that has shrunk, and the WAL could soon not be compacted.
+  static bool IsOutgrownBySends(DiskRoom room, const Replica& copy, size_t snapshot_size);
 
   size_t receive_memory() const;
   // Sets the limits that applications are told. No grant of send memory is taken back. So they go by the most room that

@@ -36,7 +36,8 @@ void Durability::OnMatesDisk(const link::OnDisk& report) {
   MatesDisk& mates = local_.mates_disk();
   mates = {std::max(mates.holds, std::min(report.holds, log().latest())),
            report.is_sound,
-           {report.wal_room, report.disk_size}};
+           {report.wal_room, report.disk_size},
+           report.whole_but_full};
 }
 
 void Durability::MatchWalToRules() {
@@ -56,7 +57,14 @@ void Durability::MatchWalToRules() {
 
 Wal::Relief Durability::relief() const {
   return {.on_mates_disk = MateHasSoundDisk() ? std::optional(local_.mates_disk().holds) : std::nullopt,
-          .is_awaited = !rules().wal_waived()};
+          .is_awaited = !rules().wal_waived(),
+          .mates_full_wal = IsMateNamed() ? local_.mates_disk().whole_but_full : LogStamp{}};
+}
+
+// A mate's disk that has far more room carries the log if ours fails. One like ours would fill at the same moment.
+bool Durability::is_out_of_room() const {
+  if (!wal() || !wal()->needs_all_room() || context_.config.pair.wal_optional) return false;
+  return relief().is_needed() || local_.mates_disk().room.now / 2 <= context_.wal_room;
 }
 
 void Durability::TellMateOfDisk() {

@@ -42,6 +42,8 @@ class Durability {
   replication::LogIndex inherited() const { return inherited_; }
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
   Duration unsynced_for() const { return unsynced_.empty() ? 0s : context_.watch.AwakeSince(unsynced_[0].ended_at); }
+  // Input must wait for this WAL's snapshot.
+  bool is_out_of_room() const;
   bool is_sole() const { return !MatesDiskWorksAndCounts(); }
   // This machine's disk has all that was revealed, and will have all that is.
   bool has_whole_wal() const { return !MatesDiskCounts() && HasAllRevealed(); }

@@ -1,6 +1,7 @@
 #include "log/follower.h"
 
 #include "base/codec.h"
+#include "log/disk_budget.h"
 
 namespace hitless::log {
 
@@ -19,7 +20,9 @@ void Follower::BeginSnapshot(std::unique_ptr<Holdings> holdings) {
   holdings_ = std::move(holdings);
   const bool first = snapshot_end_ == replication::Position{};
   if (first) lacks_ = Log::kInherited;
+  had_snapshot_ = !first && has_snapshot();
   restated_in_all_ = 0;
+  owed_ = 0;
   snapshot_.emplace(*this, log_.replica());
 }
 
@@ -60,7 +63,7 @@ size_t Follower::snapshot_size() const {
   constexpr size_t kImageSize = 256;
   const sctp::Store& store = log_.replica().associations;
   return store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize +
-         log_.replica().standing_bytes();
+         UnchargedBytesOf(log_.replica());
 }
 
 const SharedBytes& Follower::Unsealed() const {
@@ -127,8 +130,13 @@ bool Follower::StepUrgent() {
   return true;
 }
 
+size_t Follower::allowance() const {
+  constexpr int64_t kMostOwedInTurn = kMiB;
+  return std::max<size_t>(feed_.snapshot_allowance(), std::clamp<int64_t>(owed_, 0, kMostOwedInTurn));
+}
+
 void Follower::AdvanceSnapshot() {
-  for (int step = 0; step < steps_per_turn_ && restated_ < feed_.snapshot_allowance(); ++step) {
+  for (int step = 0; step < steps_per_turn_ && restated_ < allowance(); ++step) {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
@@ -151,6 +159,8 @@ const replication::Batch* Follower::Seal(AwakeTime awake) {
   if (snapshot_) snapshot_->associations.CompleteMessages();
   if (paused_until_ <= awake) paused_until_.reset();
   if (snapshot_ && !urgent_ && !paused_until_) AdvanceSnapshot();
+  constexpr int64_t kMostOverdrawn = 2 * kMiB;
+  owed_ = std::max(owed_ - static_cast<int64_t>(restated_), -kMostOverdrawn);
   const replication::LogIndex lacks = std::exchange(lacks_, std::nullopt).value_or(log_.latest().next());
   return feed_.Seal(lacks, std::exchange(restated_, 0), awake, log_.latest());
 }

@@ -29,6 +29,8 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void RestateFirst(Unreplicated unreplicated);
   // Meanwhile it restates only what a live fact needs.
   void PauseSnapshot(AwakeTime until) { paused_until_ = until; }
+  // So many more bytes of the snapshot are due, whatever the pacer allows.
+  void Owe(size_t bytes) { owed_ += static_cast<int64_t>(bytes); }
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
   // Called before a live fact is logged and applied.
@@ -57,13 +59,15 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;
+  // It has had one snapshot. A WAL keeps that until the next has ended.
+  bool was_whole() const { return has_snapshot() || had_snapshot_; }
+  bool is_wal() const { return signposts_ != nullptr; }
   size_t restated_in_all() const { return restated_in_all_; }  // in bytes, by the latest snapshot
-  bool wants_turn() const {
-    return urgent_ || (snapshot_ && !paused_until_ && !awaits_holdings() && feed_.snapshot_allowance() > 0);
-  }
-  // These four include the facts of this turn, which the feed may have yet to be given.
+  bool wants_turn() const { return urgent_ || (snapshot_ && !paused_until_ && !awaits_holdings() && allowance() > 0); }
+  // These five include the facts of this turn, which the feed may have yet to be given.
   size_t backlog() const { return feed_.backlog() + unsealed(); }
   size_t unsealed() const { return feed_.open().size() + log_.encoded_.size(); }
+  size_t unsealed_live() const { return unsealed() - std::min(unsealed(), restated_); }
   const SharedBytes& Unsealed() const;
   Unreplicated Unacknowledged() const;
   replication::Feed& feed() { return feed_; }
@@ -96,6 +100,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void AdvanceUrgent();
   bool StepUrgent();
   void AdvanceSnapshot();
+  size_t allowance() const;
   bool awaits_holdings() const { return holdings_ && !holdings_->complete(); }
 
   Log& log_;
@@ -108,8 +113,10 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   std::optional<Snapshot> snapshot_;
   std::optional<AwakeTime> paused_until_;
   replication::Position snapshot_end_;
-  size_t restated_ = 0;  // bytes, in this turn
+  bool had_snapshot_ = false;  // when the latest began
+  size_t restated_ = 0;        // bytes, in this turn
   size_t restated_in_all_ = 0;
+  int64_t owed_ = 0;                            // One step of a snapshot may overdraw it.
   std::optional<replication::LogIndex> lacks_;  // the first index that this turn's batch brings
 };
 

@@ -8,8 +8,10 @@ void FollowerDisk::OnReport(const link::OnDisk& report) {
   if (report.epoch != context_.membership.term().epoch) return;
   has_report_ = true;
   primary_always_ = report.always;
-  local_.mates_disk() = {
-      std::max(local_.mates_disk().holds, report.holds), report.is_sound, {report.wal_room, report.disk_size}};
+  local_.mates_disk() = {std::max(local_.mates_disk().holds, report.holds),
+                         report.is_sound,
+                         {report.wal_room, report.disk_size},
+                         report.whole_but_full};
   local_.log().OnReleased(report.released);
   local_.log().replica().revealed = report.revealed;
 }
@@ -24,7 +26,10 @@ void FollowerDisk::OnApplied() {
 bool FollowerDisk::EndTurn() {
   if (writes() && !local_.wal() && local_.log().replica().whole) local_.StartWal();
   const MatesDisk& mates = local_.mates_disk();
-  local_.EndTurn({.on_mates_disk = mates.is_sound ? std::optional(mates.holds) : std::nullopt, .is_awaited = false});
+  local_.EndTurn({.on_mates_disk = mates.is_sound ? std::optional(mates.holds) : std::nullopt,
+                  .is_awaited = false,
+                  .mates_full_wal = has_report_ ? mates.whole_but_full : LogStamp{},
+                  .is_follower = true});
   return local_.wal() && local_.wal()->follower().wants_turn();
 }
 

@@ -102,11 +102,12 @@ struct OnDisk {
   uint64_t wal_room = UINT64_MAX;   // see DiskBudget
   uint64_t disk_size = UINT64_MAX;  // likewise
   LogStamp revealed;                // from the primary: see Replica
+  LogStamp whole_but_full;          // of a whole WAL that is stopped for want of room: see Wal::PermitToMakeRoom
   friend bool operator==(const OnDisk&, const OnDisk&) = default;
   static void Fields(auto& self, auto&& visit) {
     std::pair<uint64_t, pair::LogStamp> unused;
     visit(self.epoch, self.holds, self.is_sound, self.always, self.released, unused.first, Appended(unused.second),
-          Appended(self.wal_room), Appended(self.disk_size), Appended(self.revealed));
+          Appended(self.wal_room), Appended(self.disk_size), Appended(self.revealed), Appended(self.whole_but_full));
   }
 };
 

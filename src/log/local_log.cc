@@ -19,6 +19,7 @@ void LocalLog::Lead(const pair::Record& term) {
   replica.lineage = term.lineage;
   replica.epoch = term.epoch;
   mates_disk_.holds = std::min(mates_disk_.holds, log_.latest());
+  mates_disk_.whole_but_full = {};
   log_.BeginEpoch();
   resumable_ = context_.config.pair.wal_always;
 }
@@ -54,7 +55,8 @@ link::OnDisk LocalLog::Report() const {
           .released = log_.released(),
           .wal_room = context_.wal_room,
           .disk_size = context_.disk_size(),
-          .revealed = log_.replica().revealed};
+          .revealed = log_.replica().revealed,
+          .whole_but_full = wal_ ? wal_->whole_but_full() : LogStamp{}};
 }
 
 // Either machine may have to go on alone, so the smaller disk counts, even while it is away. But other files that fill

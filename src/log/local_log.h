@@ -11,6 +11,7 @@ struct MatesDisk {
   replication::LogIndex holds;  // Output may rely on it for the log up to there.
   bool is_sound = false;        // Its WAL is whole, and keeps up.
   DiskRoom room;
+  LogStamp whole_but_full;  // as in link::OnDisk, and only in the epoch of that report
 };
 
 // One copy's log, and the WAL that takes it to this machine's disk. Both run on through every change of role, so a

@@ -95,8 +95,13 @@ void Log::OnReleased(replication::LogIndex index) {
 }
 
 bool Log::AreAllCopiesWholeThrough(uint64_t index) const {
-  const auto is_whole = [&](const Follower* each) { return each->has_snapshot() && each->Holds().value >= index; };
-  return !lacks_wal_ && std::ranges::all_of(followers_, is_whole);
+  const auto is_whole = [&](const Follower* each) { return each->was_whole() && each->Holds().value >= index; };
+  // Beside a whole WAL, nothing rests on a mate that is catching up.
+  const bool has_wal = std::ranges::any_of(followers_, &Follower::is_wal);
+  const auto is_enough = [&](const Follower* each) {
+    return is_whole(each) || (has_wal && !each->is_wal() && each->is_restating());
+  };
+  return !lacks_wal_ && std::ranges::all_of(followers_, is_enough);
 }
 
 void Log::NoteFact() {

@@ -129,7 +129,7 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Durati
           .has_snapshot = follower_.has_snapshot(),
           .holds_released = follower_.Holds() >= released,
           .delay = delay,
-          .backlog = follower_.feed().backlog(),
+          .backlog = follower_.feed().live_backlog(),
           .snapshot_size = follower_.snapshot_size(),
           .network = session() ? std::optional(session_.network) : std::nullopt,
           .round_trip = round_trip_,

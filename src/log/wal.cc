@@ -40,6 +40,7 @@ void Wal::BeginChain(uint64_t id, Position after) {
   began_at_ = continues_ = synced_through_ = log_.latest();
   relied_on_ = false;
   tried_at_ = context_.watch.awake();
+  earlier_size_ = context_.wal_room - std::min(context_.wal_room, context_.disk_room);
   BeginSegment();
   const mailbox::Releases& releases = log_.replica().mailboxes.releases();
   if (releases.last() != 0) AppendRecord(follower_->feed().open(), ReleasesRestated{releases.Image()});
@@ -69,6 +70,7 @@ void Wal::Compact() {
   const AwakeTime awake = context_.watch.awake();
   if (context_.load.pace().heavy && !IsLastChanceToCompact())
     follower_->PauseSnapshot(awake + std::min((awake - segment_opened_at_) / 4, kLongestHeadStart));
+  earlier_size_ += segment_size_;
   BeginSegment();
 }
 
@@ -84,8 +86,36 @@ void Wal::FollowHome() {
 }
 
 std::optional<Permit> Wal::PermitBy(const Relief& relief) const {
-  return PermitRemoval(
-      proof::WholeWal{relief.on_mates_disk.value_or(replication::LogIndex{}).value, held_.next().value});
+  const LogStamp ours = stamps().relied_on;  // An earlier process may have got further than this one.
+  const bool is_later = ours.epoch == log_.replica().epoch && ours.index != UINT64_MAX && ours.index > held_.value;
+  const uint64_t needed = (is_later ? ours.index : held_.value) + 1;
+  return PermitRemoval(proof::WholeWal{relief.on_mates_disk.value_or(replication::LogIndex{}).value, needed});
+}
+
+// If both disks are full, neither WAL can overtake the other. But the one with the higher stamp has all that was
+// revealed of the other, which may therefore go. At equal stamps the follower's goes, so never both.
+std::optional<Permit> Wal::PermitToMakeRoom() const {
+  if (const std::optional<Permit> permit = PermitBy(relief_)) return permit;
+  const LogStamp ours = stamps().relied_on, mates = relief_.mates_full_wal;
+  const bool has_ours = relief_.is_follower ? mates >= ours : mates > ours;
+  return PermitRemoval(proof::WholeWal{has_ours ? mates.index : 0});
+}
+
+WalStamps Wal::stamps() const {
+  const WalStamps none{context_.first_segment, log_.replica().lineage};
+  const WalStamps& known = context_.wal_stamps;
+  return known.first_segment == none.first_segment && known.lineage == none.lineage ? known : none;
+}
+
+// A snapshot that has outrun its estimate is taken to have a little left.
+SnapshotRoom Wal::room() const {
+  const size_t estimate = estimate_ + underestimate_, written = follower_->restated_in_all();
+  const size_t unwritten = std::max(estimate - std::min(estimate, written), written / 32);
+  return {.total = context_.wal_room,
+          .in_earlier_segments = earlier_size_,
+          .in_this_segment = segment_size_,
+          .unwritten = follower_->is_restating() ? std::min(unwritten, snapshot_size()) : 0,
+          .next_snapshot = snapshot_size()};
 }
 
 void Wal::EraseFailed(Permit permit) {
@@ -126,7 +156,7 @@ size_t Wal::EndTurn(const Relief& relief) {
 void Wal::PaceSnapshot() {
   replication::Pacer& pacer = follower_->feed().pacer();
   const Duration slow = context_.config.pair.slow_wal, sync = pacer.least_delay();
-  const bool is_all_that_is_awaited = (must_fill_first() && relief_.is_needed()) || is_saving_;
+  const bool is_all_that_is_awaited = (must_fill_first() && relief_.is_needed()) || needs_all_room() || is_saving_;
   const Duration beside_live_writes = sync + (is_whole() ? 0s : std::min(sync, slow / 20));
   // No file is recycled until the snapshot has ended, and new files are slow to sync. So a snapshot that the log has
   // outgrown would yield to a queue of its own making (journal/cold-wal.md).
@@ -137,15 +167,19 @@ void Wal::PaceSnapshot() {
   constexpr size_t kUnhurriedWindow = 128 * kKiB;
   const bool has_time = is_whole() && !is_saving_ && context_.disk_room / 8 >= snapshot_size();
   pacer.Limit(has_time ? std::max(kUnhurriedWindow, follower_->feed().backlog() / 2) : SIZE_MAX);
+  if (follower_->is_restating()) follower_->Owe(room().DueWith(follower_->unsealed_live()));
 }
 
 // While the other disk carries the log, this one is to be whole and current soon, and a long snapshot is no shortcut.
 // Once output waits for it, it is to take new facts soon, and may skip what the other has. Either way it stops only
 // while it is behind the other, so the two never both do.
 bool Wal::IsQuickerToBeginAnew() const {
-  if (queued_bytes_ > kMostQueued && (IsOvertaken() || !relief_.is_awaited)) return true;
+  // What a snapshot has been made to add would have to be written anew too.
+  const size_t of_snapshot = std::min(follower_->feed().backlog() - follower_->feed().live_backlog(), 2 * kMostQueued);
+  const size_t queued = queued_bytes_ - std::min(queued_bytes_, of_snapshot);
+  if (queued > kMostQueued && (IsOvertaken() || !relief_.is_awaited)) return true;
   if (queued_.empty() || keeps_up()) return false;
-  if (!relief_.is_needed()) return IsOvertaken() && queued_bytes_ > follower_->snapshot_size();
+  if (!relief_.is_needed()) return IsOvertaken() && queued > follower_->snapshot_size();
   size_t skipped = 0;
   for (size_t i = pending_.size() - queued_.size(); i < pending_.size() && skipped <= window(); ++i) {
     if (pending_[i].index > relief_.mates_disk_reached) break;
@@ -187,12 +221,14 @@ void Wal::TryAgain() {
   // The old segments may take the room that the new chain needs, and the mate's disk has a whole, later one. But
   // they are a second copy of most of it, so they go only if the new chain then fits.
   const bool would_fit = context_.wal_room / 4 * 3 >= snapshot_size();
-  const std::optional<Permit> permit = PermitBy(relief_);
-  if (has_failed() && permit && !HasRoomForSnapshot() && would_fit) EraseFailed(*permit);
+  const std::optional<Permit> permit = PermitToMakeRoom();
+  const bool erases = (has_failed() || keeps_failed_try_) && permit && !HasRoomForSnapshot() && would_fit;
+  if (erases) EraseFailed(*permit);
   if (keeps_failed_try_ && context_.disk_room / 2 <= std::min(room_at_retry_, follower_->snapshot_size())) return;
   room_at_retry_ = context_.disk_room;
   const UnsavedFacts unsaved = *std::exchange(unsaved_, std::nullopt);
   BeginChain(context_.environment.Next(), {});
+  if (erases) earlier_size_ = 0;
   // A chain that was relied on, and then failed for want of room, would forbid the resumption of the mate's.
   if (unsaved.after() > relief_.mates_disk_reached || unsaved.after() >= began_at_ || !HasRoomForSnapshot()) return;
   continues_ = unsaved.after();
@@ -203,8 +239,10 @@ void Wal::TryAgain() {
 // those commits.
 void Wal::RemoveReplacedSegments() {
   if (!replacement_) return;
-  if (const auto permit = PermitRemoval(proof::WholeWal{log_.released().value, replacement_->whole_at.value}))
-    Remove(context_, context_.first_segment, std::exchange(replacement_, std::nullopt)->segment, *permit);
+  const auto permit = PermitRemoval(proof::WholeWal{log_.released().value, replacement_->whole_at.value});
+  if (!permit) return;
+  Remove(context_, context_.first_segment, std::exchange(replacement_, std::nullopt)->segment, *permit);
+  earlier_size_ = 0;
 }
 
 void Wal::Write(const replication::Batch& batch) {
@@ -228,6 +266,7 @@ void Wal::Write(const replication::Batch& batch) {
   pending_.push_back({.ticket = ++context_.wal_tickets,
                       .position = batch.position,
                       .index = batch.through,
+                      .epoch = entry.epoch,
                       .relied_on = relied_on_,
                       .written_at = context_.watch.awake(),
                       .size = size});
@@ -301,12 +340,20 @@ void Wal::OnSynced(uint64_t ticket) {
     whole_from_segment_ = first_segment_;
     replacement_ = {segment_, synced.index};
   }
-  if (is_whole()) whole_through_ = synced.index;
-  if (is_whole() || (synced.relied_on && !follower_->lacks_unreplicated())) held_ = synced.index;
+  const bool counts = is_whole() || (synced.relied_on && !follower_->lacks_unreplicated());
+  if (!counts) return;
+  held_ = synced.index;
+  WalStamps& on_disk = context_.wal_stamps = stamps();
+  on_disk.relied_on = {synced.epoch, synced.index.value};
+  if (!is_whole()) return;
+  whole_through_ = synced.index;
+  on_disk.whole = on_disk.relied_on;
 }
 
 void Wal::OnLost(uint64_t segment) {
-  if (segment >= whole_from_segment_) whole_through_ = {};
+  if (segment < whole_from_segment_) return;
+  whole_through_ = {};
+  context_.wal_stamps.whole = {};
 }
 
 void Wal::OnFailed(uint64_t segment, std::string_view why) {

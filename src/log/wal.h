@@ -5,6 +5,7 @@
 #include "base/removal.h"
 #include "log/context.h"
 #include "log/follower.h"
+#include "log/snapshot_room.h"
 #include "log/unsaved_facts.h"
 #include "log/wal_state.h"
 #include "replication/wal_format.h"
@@ -39,6 +40,8 @@ class Wal {
     std::optional<replication::LogIndex> on_mates_disk;  // if that is whole, and keeps up
     bool is_awaited = true;                              // Output may be waiting for this disk.
     replication::LogIndex mates_disk_reached;            // even if it has since failed, or its machine
+    LogStamp mates_full_wal;                             // if that disk counts: see link::OnDisk::whole_but_full
+    bool is_follower = false;
 
     bool is_needed() const { return is_awaited && !on_mates_disk; }  // No other disk takes the log.
   };
@@ -52,6 +55,7 @@ class Wal {
   }
   static void Erase(Context& context, Permit permit) {
     Remove(context, context.first_segment, context.next_segment, permit);
+    context.wal_stamps = {};
   }
 
   // For the batches from now on: see replication::WalAppend.
@@ -94,6 +98,9 @@ class Wal {
   Duration delay() const { return pending_.empty() ? 0s : context_.watch.AwakeSince(pending_.front().written_at); }
   bool keeps_up() const { return !is_stopped() && delay() <= context_.config.pair.slow_wal; }
   bool awaits_sync() const { return !pending_.empty(); }
+  // New facts would leave the snapshot that is under way no room to end.
+  bool needs_all_room() const { return is_replacing() && room().is_spent(); }
+  LogStamp whole_but_full() const { return !is_whole() && !HasRoomForSnapshot() ? stamps().whole : LogStamp{}; }
   size_t longest_segment() const { return longest_segment_; }  // as of a sync
 
  private:
@@ -104,6 +111,7 @@ class Wal {
     uint64_t ticket = 0;
     replication::Position position;
     replication::LogIndex index;
+    Epoch epoch;
     bool relied_on = false;
     AwakeTime written_at;
     size_t size = 0;
@@ -134,7 +142,11 @@ class Wal {
   bool IsQuickerToBeginAnew() const;
   size_t window() const { return context_.config.wal_window; }
   bool IsOvertaken() const { return relief_.on_mates_disk > held_; }
+  std::optional<Permit> PermitToMakeRoom() const;
   void EraseFailed(Permit permit);
+  WalStamps stamps() const;
+  bool is_replacing() const { return !is_stopped() && (!stands_alone_ || replacement_); }
+  SnapshotRoom room() const;
   size_t snapshot_size() const { return follower_->snapshot_size() + underestimate_; }
   bool FitsSnapshot(size_t room) const { return room / 2 >= snapshot_size() + kMiB; }
   bool HasRoomForSnapshot() const { return FitsSnapshot(context_.disk_room); }
@@ -169,12 +181,13 @@ class Wal {
 
   uint64_t segment_ = 0;
   size_t segment_size_ = 0;
+  size_t earlier_size_ = 0;  // of the segments before it, of any chain
   size_t longest_segment_ = 0;
   replication::Position segment_after_;
   replication::LogIndex segment_began_at_;
   AwakeTime segment_opened_at_;
   size_t estimate_ = 0;        // of its snapshot
-  size_t underestimate_ = 0;   // of the last snapshot: checkpoints, releases and the streams of large images
+  size_t underestimate_ = 0;   // of the last snapshot: releases, and what images have beyond the usual
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
   std::optional<Replacement> replacement_;
 

@@ -54,6 +54,8 @@ void Node::FinishRecovery() {
     for (std::unique_ptr<Replica>& copy : current->salvaged) kept_.Keep(std::move(copy));
   }
   local_ = std::make_unique<LocalLog>(context_.log, *replica_, found.back().end);
+  context_.log.wal_stamps = {context_.log.first_segment, remains.lineage, remains.reach.value_or(LogStamp{}),
+                             remains.reach.value_or(LogStamp{remains.epoch, UINT64_MAX})};
   context_.membership.Inherit(remains, context_.revealed.note());
 }
 
@@ -129,6 +131,7 @@ void Node::OnWalSynced(Instant now, uint64_t ticket) {
 
 void Node::OnWalLost(uint64_t segment) {
   if (wal()) wal()->OnLost(segment);
+  if (!wal()) context_.log.wal_stamps.whole = {};
   spooler_.OnWalLost(segment);
 }
 

@@ -199,6 +199,7 @@ Instant Primary::EndTurn() {
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const Instant grace_ends = durability_.EndTurn();
   NoteCatchUp();
+  NoteRoom();
   const bool released = Release();
   ReportLoad();
 
@@ -297,11 +298,19 @@ void Primary::FillIn(Status& status) const {
   status.offenders = ingress_->offenders();
 }
 
-// While much is held, the quickest way to a standby is to let the applications read it at full speed.
+void Primary::NoteRoom() {
+  const Wal* const wal = local_.wal();
+  wal_is_out_of_room_ = durability_.is_out_of_room();
+  sends_fill_wal_ =
+      wal && log::DiskBudget::IsOutgrownBySends(local_.room(), log_.replica(), wal->follower().snapshot_size());
+}
+
+// While a long backlog drains, the quickest way to a standby is to let the applications read it at full speed.
 void Primary::NoteCatchUp() {
-  constexpr size_t kMostHeldToYield = 128 * kMiB;
   const AwakeTime awake = context_.watch.awake();
-  if (!session() || durability_.mate_gates() || mate_->follower().snapshot_size() > kMostHeldToYield) {
+  const bool is_catching_up = session() && !durability_.mate_gates();
+  if (!is_catching_up) drain_ = {};
+  if (!is_catching_up || drain_.IsLongAndDraining(awake, mate_->follower().snapshot_size())) {
     catch_up_.Stop();
   } else {
     catch_up_.Note(awake, mate_->backlog(), mate_->follower().feed().Delay(awake), mate_->round_trip(),
@@ -352,7 +361,9 @@ void Primary::ReportLoad() {
                               .packets_yield = PacketsYieldToMate(),
                               .wal_bytes = durability_.unsynced_bytes(),
                               .wal_wait = durability_.unsynced_for(),
-                              .gate_bytes = gate_.bytes()});
+                              .gate_bytes = gate_.bytes(),
+                              .wal_is_out_of_room = wal_is_out_of_room_,
+                              .sends_fill_wal = sends_fill_wal_});
 }
 
 }  // namespace hitless::node

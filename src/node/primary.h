@@ -7,6 +7,7 @@
 #include "node/ingress.h"
 #include "node/shards.h"
 #include "node/standby.h"
+#include "replication/backlog_watch.h"
 #include "replication/barrier.h"
 #include "replication/catch_up_pace.h"
 
@@ -87,6 +88,7 @@ class Primary final : public Work, private sctp::PacketSink {
   Instant FlushEngine();
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
+  void NoteRoom();
   void NoteCatchUp();
   bool YieldsToMate() const {
     return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved());
@@ -112,12 +114,15 @@ class Primary final : public Work, private sctp::PacketSink {
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::CatchUpPace catch_up_;
+  replication::BacklogWatch drain_;
   Egress egress_{context_, term_.epoch, mate_};
   Shards shards_{context_, log_, gate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
   flow::OverloadLog overload_;
-  size_t dealt_request_bytes_ = 0;  // in this turn
+  size_t dealt_request_bytes_ = 0;   // in this turn
+  bool wal_is_out_of_room_ = false;  // as of the last turn
+  bool sends_fill_wal_ = false;      // likewise
   bool leased_ = false;
   Instant leased_at_ = kLongAgo;
   bool mate_was_cut_off_ = false;

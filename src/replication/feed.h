@@ -48,6 +48,7 @@ class Feed {
 
   const std::deque<Batch>& unacknowledged() const { return unacknowledged_; }
   size_t backlog() const { return backlog_; }
+  size_t live_backlog() const { return backlog_ - std::min(backlog_, pacer_.in_flight()); }  // without a snapshot's
   Position sealed() const { return sealed_; }
   Position acknowledged() const { return acknowledged_; }
   Pacer& pacer() { return pacer_; }

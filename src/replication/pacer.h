@@ -26,6 +26,7 @@ class Pacer {
   // The window is no wider than that, however prompt the batches are.
   void Limit(size_t window) { limit_ = window; }
   Duration least_delay() const { return least_delay_ == Duration::max() ? 0s : least_delay_; }  // zero at first
+  size_t in_flight() const { return in_flight_; }
   void OnSent(size_t bytes) { in_flight_ += bytes; }
   // For every batch: `bytes` of it were snapshot, and it took `delay`.
   void OnAcknowledged(size_t bytes, Duration delay, AwakeTime awake);

@@ -140,6 +140,7 @@ class Bridge final : private Succession::Ends {
   bool has_peer() const override { return peer_.is_up(); }
   bool keeps_peer() const override { return peer_.is_up() && ending_ == exec::Ending::kNone; }
   void Owe(client::Message message) override;
+  bool has_parked() const override { return !parked_.empty(); }
   void MoveAgain() override;
   const std::deque<client::Event>& waiting_from_peer() const override { return peer_.waiting; }
   std::pair<uint16_t, uint16_t> ports() const override;

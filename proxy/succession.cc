@@ -265,6 +265,7 @@ bool Succession::NeedsReset() const {
 
 // What is sent is at the gateway only once its commit is accepted.
 std::optional<bool> Succession::IsConfirmed() {
+  if (ends_.has_parked()) return std::nullopt;
   if (!last_sends_in_) {
     last_sends_in_ = shared_.batch.last_commit() + 1;
     shared_.batch.ConsumeAnswers();  // so that there is a next commit

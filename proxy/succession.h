@@ -40,6 +40,7 @@ class Succession {
     virtual Association peer() const = 0;
     virtual bool has_peer() const = 0;
     virtual bool keeps_peer() const = 0;  // It has it, and is not closing it.
+    virtual bool has_parked() const = 0;  // messages for the peer that are yet to be sent
     virtual const std::deque<client::Event>& waiting_from_peer() const = 0;
     virtual std::pair<uint16_t, uint16_t> ports() const = 0;  // the listener's and the backend's
     virtual bool HasRoomToBackend() = 0;

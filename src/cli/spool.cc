@@ -5,6 +5,7 @@
 #include "cli/pair.h"
 #include "cli/spool_export.h"
 #include "cli/spool_filter.h"
+#include "cli/spool_joining.h"
 #include "cli/spool_removal.h"
 #include "host/daemon/ownership.h"
 #include "host/spool/disk_folder.h"
@@ -55,11 +56,23 @@ Json SpoolsInMemory(const host::Config& config) {
   return spools;
 }
 
-void ExportBlock(const mailbox::SpoolBlock& block, spool::Place start, const SpoolFilter& filter,
-                 SpoolExporter& exporter) {
-  if (block.number < start.block || filter.LeavesOutFragments(block)) return;
-  if (!block.checkpoint.empty()) return exporter.AddCheckpoint(block.association, block.checkpoint);
+// No cursor passes these, since the rest of their message may be yet to come.
+void ExportFragments(const mailbox::SpoolBlock& block, const SpoolFilter& filter, SpoolJoining& joining,
+                     SpoolExporter& exporter) {
+  if (filter.LeavesOutFragments(block) || joining.HasGiven(block)) return;
+  if (std::optional<mailbox::SpooledMessage> joined = joining.Join(block)) {
+    const mailbox::SpoolBlock whole{.association = block.association, .messages = {*std::move(joined)}};
+    if (!filter.LeavesOut(whole, 0)) exporter.Add(block.association, whole.messages.front());
+    return;
+  }
   for (const mailbox::SpooledFragment& fragment : block.fragments) exporter.Add(block.association, fragment);
+}
+
+void ExportBlock(const mailbox::SpoolBlock& block, spool::Place start, const SpoolFilter& filter, SpoolJoining& joining,
+                 SpoolExporter& exporter) {
+  if (!block.fragments.empty()) return ExportFragments(block, filter, joining, exporter);
+  if (block.number < start.block) return;
+  if (!block.checkpoint.empty()) return exporter.AddCheckpoint(block.association, block.checkpoint);
   const size_t messages = block.messages.size();
   for (size_t item = block.number == start.block ? start.item : 0; item < messages + block.sends.size(); ++item) {
     if (filter.LeavesOut(block, item)) continue;
@@ -69,12 +82,14 @@ void ExportBlock(const mailbox::SpoolBlock& block, spool::Place start, const Spo
 }
 
 // Returns false if anything is missing, from it or from the WAL that it stems from.
-bool ExportSpool(spool::Folder& folder, const spool::Index& index, const SpoolFilter& filter, SpoolExporter& exporter) {
+bool ExportSpool(spool::Folder& folder, const spool::Index& index, const SpoolFilter& filter, SpoolJoining& joining,
+                 SpoolExporter& exporter) {
   bool sound = !index.shows_loss();
-  for (auto entry = index.blocks.lower_bound(index.cursor.before.block); entry != index.blocks.end(); ++entry) {
-    const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, index.label.id, entry->second.offset);
+  for (const auto& [number, entry] : index.blocks) {
+    if (number < index.cursor.before.block && !entry.fragments) continue;
+    const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, index.label.id, entry.offset);
     sound = sound && block;
-    if (block) ExportBlock(*block, index.cursor.before, filter, exporter);
+    if (block) ExportBlock(*block, index.cursor.before, filter, joining, exporter);
   }
   return sound;
 }
@@ -99,12 +114,12 @@ absl::StatusOr<spool::Index> IndexFromGateway(const host::Config& config, spool:
 
 // As ExportSpool does.
 absl::StatusOr<bool> ExportFromGateway(const host::Config& config, const spool::Index& index, const SpoolFilter& filter,
-                                       SpoolExporter& exporter) {
+                                       SpoolJoining& joining, SpoolExporter& exporter) {
   for (std::optional<spool::exchange::Want> next = spool::exchange::Want{}; next;) {
     const absl::StatusOr<spool::Excerpt> excerpt = ExcerptFromGateway(config, index.label.id, *next);
     if (!excerpt.ok()) return excerpt.status();
     for (const mailbox::SpoolBlock& block : excerpt->piece.blocks)
-      ExportBlock(block, index.cursor.before, filter, exporter);
+      ExportBlock(block, index.cursor.before, filter, joining, exporter);
     next = excerpt->piece.next;
   }
   return !index.shows_loss();
@@ -166,9 +181,9 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   for (const Json& spool : SpoolsInMemory(config)) in_memory.insert(Text(spool.at("id")) + ".spool");
   const auto spools = OldestFirst(config, folder, options.ids, in_memory);
   if (!spools.ok()) return spools.status();
-  auto on_disk = OldestFirst(config, folder, {});
+  const auto on_disk = OldestFirst(config, folder, {});
   if (!on_disk.ok()) return on_disk.status();
-  const SpoolFilters filters(config, folder, *std::move(on_disk));
+  const SpoolFilters filters(config, folder, *on_disk);
   if (!filters.has_gateway_answered())
     fmt::print(stderr, "No gateway here says what has been released, so the export may have such messages too.\n");
   std::error_code not_a_file;
@@ -183,12 +198,13 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   const auto exporter = options.format == "pcap" ? ExportAsPcap(file.get(), config) : ExportAsJsonLines(file.get());
   std::string damaged;
   for (const spool::Index& index : *spools) {
-    if (index.is_empty() && !index.is_leftover()) continue;
+    if ((index.is_empty() && !index.is_leftover()) || index.is_for_joining()) continue;
     const spool::SpoolId id = index.label.id;
     const SpoolFilter filter = filters.For(index);
     const auto give_items = [&](SpoolExporter& to) -> absl::StatusOr<bool> {
-      return in_memory.contains(spool::FileName(id)) ? ExportFromGateway(config, index, filter, to)
-                                                     : ExportSpool(folder, index, filter, to);
+      SpoolJoining joining(folder, *on_disk, index.label);
+      return in_memory.contains(spool::FileName(id)) ? ExportFromGateway(config, index, filter, joining, to)
+                                                     : ExportSpool(folder, index, filter, joining, to);
     };
     ExportCounter counter;
     if (const absl::StatusOr<bool> counted = give_items(counter); !counted.ok()) return counted.status();

@@ -132,7 +132,9 @@ spool::Selection SpoolFilters::SelectAmongCopiesOf(const spool::Index& index) co
   std::vector<const spool::Spool*> copies;
   for (const spool::Spool& each : spools_) {
     const spool::Label& label = each.index.label;
-    if (label.application == index.label.application && label.lineage == index.label.lineage) copies.push_back(&each);
+    if (label.application == index.label.application && label.lineage == index.label.lineage &&
+        !each.index.is_for_joining())
+      copies.push_back(&each);
   }
   return spool::Selection(std::move(copies));
 }

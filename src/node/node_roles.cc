@@ -174,8 +174,9 @@ void Node::SpoolCopies(pair::LineageEnd end) {
   const bool recovered = local_->is_as_recovered();
   ended.push_back({ReplaceCopy(std::make_unique<Replica>()), exact, end.lineage_lives, end.no_successor});
   for (const Spooler::Ended& each : ended) {
-    if (const auto index = end.epoch_ends.Of(each.copy->epoch); index && each.copy->whole)
-      each.copy->mailboxes.SettleCommits(*index);
+    const std::optional<uint64_t> index = end.epoch_ends.Of(each.copy->epoch);
+    if (index && each.copy->whole) each.copy->mailboxes.SettleCommits(*index);
+    if (index) each.copy->named_commits.Settle({each.copy->epoch, *index});
   }
   HITLESS_RULE(EveryCopyIsSpooled, ended.size() == held);
   spooler_.Keep(std::move(ended), context_.log.next_segment,

@@ -144,6 +144,7 @@ bool Collection::Load(const std::vector<std::string>& names) {
       continue;
     }
     failing_since_.erase(*id);
+    if (index.is_for_joining()) continue;
     const Spool& spool = spools_[*id] = {.index = std::move(index), .serial = ++last_serial_};
     if (spool.index.is_damaged()) NoteDamage(spool);
     if (spool.index.is_mended) {
@@ -321,9 +322,29 @@ void Collection::MoveCursor(Spool& spool, Place before) {
   spool.is_cursor_unwritten = !spool.draft && WriteCursor(folder_, spool.index);
 }
 
+bool Collection::KeepFragments(Spool& spool, const std::vector<uint32_t>& numbers) {
+  Index index{.label = spool.index.label, .head = Head{.is_partial = true}};
+  index.label.id = {DigestOf(Mark::kFragments, spool.id()).value};
+  index.label.epoch = {};
+  index.label.provisional = false;
+  index.label.blocks = static_cast<uint32_t>(numbers.size());
+  Blocks blocks;
+  for (const uint32_t number : numbers) {
+    auto read = Read(spool, number);
+    auto* const block = std::get_if<mailbox::SpoolBlock>(&read);
+    if (block == nullptr) return false;
+    block->number = static_cast<uint32_t>(blocks.size() + 1);
+    blocks.emplace(block->number, std::move(*block));
+  }
+  const SpoolId id = index.label.id;
+  const bool is_written = WriteArriving(index, blocks, /*is_last=*/true, /*wal_room=*/0);
+  spools_.erase(id);
+  return is_written;
+}
+
 void Collection::Remove(SpoolId id, Permit permit, bool may_have_unread) {
   Spool& spool = spools_.at(id);
-  const bool sets_aside = may_have_unread && spool.index.is_damaged() && !spool.draft;
+  const bool sets_aside = may_have_unread && !spool.draft;
   if (spool.draft) {
     folder_.Remove(PartialName(FileName(id)));
     DropDraft(spool);

@@ -78,7 +78,9 @@ class Collection {
   // Of one that has given nothing. A file that cannot even be opened may well be sound, so that takes longer.
   bool IsGivenUp(SpoolId id);
   void MoveCursor(Spool& spool, Place before);
-  // The file of a damaged one stays under another name, for the operator, if it may have what nobody has read.
+  // Writes those blocks to a file that is no part of the collection: see Index::is_for_joining. False if that fails.
+  bool KeepFragments(Spool& spool, const std::vector<uint32_t>& numbers);
+  // Its file stays under another name, for the operator, if it may have what nobody has read.
   void Remove(SpoolId id, Permit permit, bool may_have_unread);
   void ForgetRemoval(SpoolDigest edition);
 

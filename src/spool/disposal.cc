@@ -96,8 +96,9 @@ void Disposal::Step() {
     } else {
       if (!spool.index.is_empty())
         log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} is no longer needed.", ToString(id)));
-      const bool may_have_unread = !IsFinished(spool.index.label, DigestOf(Mark::kRead, id));
       OnFinished(spool.index.Edition());
+      const bool lacks_unread = spool.index.is_damaged() && !IsFinished(spool.index.label, DigestOf(Mark::kRead, id));
+      const bool may_have_unread = !SaveFragments(spool) || lacks_unread;
       collection_.Remove(id, *permit, may_have_unread);
     }
   }
@@ -105,6 +106,18 @@ void Disposal::Step() {
   for (const SpoolDigest edition : std::set(collection_.removals())) {
     if (HasMark(*releases_, {}, edition)) collection_.ForgetRemoval(edition);
   }
+}
+
+// A machine that was given up may return with the rest of their messages. Returns whether the spool may go.
+bool Disposal::SaveFragments(Spool& spool) {
+  const Label& label = spool.index.label;
+  const mailbox::Seal* const seal = releases_->seals().Find(label.lineage);
+  if (seal == nullptr || !seal->has_given_up || !IsPartOf(*seal, label)) return true;
+  std::vector<uint32_t> numbers;
+  for (const auto& [number, entry] : spool.index.blocks) {
+    if (FilterOf(label).Awaits(entry)) numbers.push_back(number);
+  }
+  return numbers.empty() || collection_.KeepFragments(spool, numbers);
 }
 
 // It passes only what the log names. So it stops at a block that cannot be read, which another copy may yet give.

@@ -33,6 +33,7 @@ class Disposal {
  private:
   bool WasReadWhole(const std::string& application, const mailbox::Seal& seal) const;
   bool IsSpent(const Index& index) const;
+  bool SaveFragments(Spool& spool);
   void AdvanceCursor(Spool& spool);
 
   Collection& collection_;

@@ -59,7 +59,7 @@ Extract::Extract(Copy copy, const std::string& application)
   head_.index = copy_.index();
   head_.loss_ends_at = copy_.loss_ends_at;
   head_.origin = {NamesOfMailboxes(copy_), releases.keepers(), releases.seals().all(), position.offered};
-  if (copy_.is_partial && copy_.named_commits) head_.origin->consumed_by_id = copy_.named_commits->Of(application);
+  if (copy_.is_partial && copy_.named_commits) NameCommits(copy_.named_commits->Of(application));
   head_.origin->revealed = copy_.revealed;
   head_.origin->owners = OwnersIn(position, copy_.epoch);
   if (copy_.mailboxes->Find(application) == nullptr) return;
@@ -93,6 +93,16 @@ Extract::Extract(Copy copy, const std::string& application)
     Sort(*remnant);
     Cut(*remnant);
   }
+}
+
+// Each frame of the head repeats its origin. Names that have no room there go among the releases, which have no limit.
+void Extract::NameCommits(ConsumedById consumed) {
+  constexpr size_t kRoomInOrigin = 4 * kMiB;
+  if (consumed.revealed.bytes() > kRoomInOrigin) {
+    consumed.revealed.lineage = copy_.lineage;
+    std::ranges::move(std::exchange(consumed.revealed, {}).Split(), std::back_inserter(head_.releases));
+  }
+  head_.origin->consumed_by_id = std::move(consumed);
 }
 
 // A partial copy lacks the oldest. But a Down follows its association's messages, so none of them is without a name.

@@ -79,6 +79,7 @@ class Extract {
     ByteView deletions;  // in place of that step
   };
 
+  void NameCommits(ConsumedById consumed);
   void TakeDeliveries(const mailbox::Mailbox& mailbox);
   void NoteLastCommitted(const mailbox::Delivery& delivery);
   void TakeAssociation(const sctp::Tcb& tcb);

@@ -151,6 +151,8 @@ struct Index {
   LogStamp stamp() const { return {label.epoch, head ? head->index : 0}; }
   // Version 2 kept so the fragments of a spool that had been released, for a copy with the rest of their messages.
   bool is_leftover() const { return label.epoch == Epoch{} && !label.application.empty(); }
+  // That is all that stays of a spool if a machine was given up, whose copy may have the rest. Only an export reads it.
+  bool is_for_joining() const { return is_leftover() && head && head->is_partial; }
   // Version 1 recorded so that it had been released to its end.
   bool is_spent() const { return !is_leftover() && label.blocks > 0 && cursor.before.block > label.blocks; }
   // The same for two copies of a spool exactly if the same parts of them can be read.
@@ -166,6 +168,7 @@ enum class Mark : uint8_t {
   kNotice = 4,  // No mark: the id of a notice, see notices.h.
   kGivenUp,     // Of a lineage and a machine, and not of a spool: nothing waits for that machine's copy.
   kTrace,       // No mark: the id of a trace, see traces.h.
+  kFragments,   // No mark: the id of what stays for joining.
   kEmptied,     // No mark: the id of what EmptyCopyOf leaves.
 };
 SpoolDigest DigestOf(Mark mark, SpoolId id);

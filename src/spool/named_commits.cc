@@ -11,14 +11,18 @@ void NamedCommits::OnRevealed(LogStamp through) {
     revealed_[latest_.front().application].AddAll(latest_.front().names);
 }
 
+void NamedCommits::Settle(LogStamp end) {
+  OnRevealed(end);
+  latest_.clear();
+}
+
 ConsumedById NamedCommits::Of(const std::string& application) const {
-  constexpr size_t kRoomInHead = 8 * kMiB;  // for 300,000 associations
   ConsumedById consumed;
   if (const auto found = revealed_.find(application); found != revealed_.end()) consumed.revealed = found->second;
   for (const OfBatch& batch : latest_) {
     if (batch.application == application) consumed.latest.AddAll(batch.names);
   }
-  return consumed.revealed.bytes() + consumed.latest.bytes() <= kRoomInHead ? consumed : ConsumedById{};
+  return consumed;
 }
 
 }  // namespace hitless::spool

@@ -22,6 +22,8 @@ class NamedCommits {
  public:
   void Add(LogStamp batch, std::string application, mailbox::ReleasedNames names);
   void OnRevealed(LogStamp through);
+  // A successor went on from that place, so the commits up to there hold, and no later one does.
+  void Settle(LogStamp end);
   ConsumedById Of(const std::string& application) const;
 
  private:

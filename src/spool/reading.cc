@@ -207,7 +207,7 @@ void Reading::TakeMessage(const sctp::AssociationInfo& association, const mailbo
                           frame::SpoolBlocks& out) {
   const uint64_t tags = association.tags();
   const sctp::Tsn first = message.tsns.first;
-  if (released_.HasMessage(tags, first) || committed_messages_.HasMessage(tags, first)) return;
+  if (released_.HasMessage(association, first) || committed_messages_.HasMessage(tags, first)) return;
   if (given_messages_.HasMessage(tags, first) || consumed_by_id_.HasMessage(association.id.value, first)) return;
   if (!given_messages_.empty() && given_messages_.messages.front().tags != tags) given_messages_ = {};
   given_messages_.AddMessage(tags, message.tsns);

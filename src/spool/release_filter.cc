@@ -40,7 +40,7 @@ Bytes ReleaseFilter::UnreleasedEntries(const mailbox::SpoolBlock& table) const {
 bool ReleaseFilter::Has(const mailbox::SpoolBlock& block, size_t item) const {
   if (block.is_table()) return UnreleasedEntries(block).empty();
   if (!block.checkpoint.empty()) return HasItem(DigestOfCheckpoint(block));
-  if (item < block.messages.size()) return HasMessage(block.association.tags(), block.messages[item].tsns.first);
+  if (item < block.messages.size()) return HasMessage(block.association, block.messages[item].tsns.first);
   return HasItem(mailbox::DigestOfSend(block.association.id, block.sends[item - block.messages.size()]));
 }
 

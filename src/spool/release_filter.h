@@ -20,6 +20,10 @@ class ReleaseFilter {
 
   bool empty() const { return pieces_.empty(); }
   bool HasMessage(uint64_t tags, sctp::Tsn tsn) const;
+  // Under either name: see ConsumedById.
+  bool HasMessage(const sctp::AssociationInfo& association, sctp::Tsn tsn) const {
+    return HasMessage(association.tags(), tsn) || HasMessage(association.id.value, tsn);
+  }
   bool HasItem(SpoolDigest digest) const { return earlier_.items.contains(digest) || newest_.items.contains(digest); }
   // Of a block without fragments.
   bool Has(const mailbox::SpoolBlock& block, size_t item) const;

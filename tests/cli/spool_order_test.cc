@@ -25,6 +25,14 @@ class SeveralSpools : public testing::Test {
     ASSERT_FALSE(host::DiskFolder(host::SpoolPath(folder_.path())).Append(spool::FileName(label.id), 0, file));
   }
 
+  void AddFragment(Epoch epoch, uint64_t tsn, const sctp::HeldChunk& chunk) {
+    const spool::Label label{
+        .id = {--last_id_}, .application = "echo", .lineage = {1, {1}}, .epoch = epoch, .blocks = 1};
+    Bytes file = spool::FramesOf(label, {.is_partial = true}).front();
+    spool::AppendFrame(file, label, {.number = 1, .fragments = {{{tsn}, chunk}}});
+    ASSERT_FALSE(host::DiskFolder(host::SpoolPath(folder_.path())).Append(spool::FileName(label.id), 0, file));
+  }
+
   absl::Status Export() {
     return SpoolExport({.state_dir = folder_.path(), .run_dir = folder_.path()}, {.file = file_}).status();
   }
@@ -69,6 +77,14 @@ TEST_F(SeveralSpools, OfTheMachinesOwnPairAreNotTakenForThoseOfAPairThatItNeverS
   };
   EXPECT_EQ(folder_for("own"), folder_.path());
   EXPECT_EQ(folder_for("other"), host::SpareFolder(folder_.path()) / "other");
+}
+
+// The first is all that is left of the sealed spool, and the second has come late.
+TEST_F(SeveralSpools, HaveTheirFragmentsJoined) {
+  AddFragment({}, 7, {.payload = Payload(AsBytes("both ")), .beginning = true});
+  AddFragment({2}, 8, {.payload = Payload(AsBytes("halves")), .ending = true});
+  EXPECT_EQ(Export(), absl::OkStatus());
+  EXPECT_EQ(Exported(), "both halves");
 }
 
 TEST_F(SeveralSpools, OfOneHistoryGiveOnlyWhatTheLatestHas) {

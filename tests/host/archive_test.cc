@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "host/retained/archive_calls.h"
+#include "host/retained/hand_in.h"
 
 namespace hitless::host {
 namespace {
@@ -189,6 +190,14 @@ TEST_F(Archiving, AReleasedFileCountsNoLongerThoughItIsStillThere) {
   EXPECT_FALSE(archive.Drop(now, {"my-app"}).ok());
   EXPECT_FALSE(archive.Has(file));
   EXPECT_TRUE(archive.ListBeyond({}).empty());
+}
+
+TEST_F(Archiving, AnotherMachinesFileIsNeedlessOnlyOnceBothDisksHaveItOrItIsReleased) {
+  const Archive::File released = Add(1, 0), shared = Add(1, 1), sole = Add(1, 2), lacking{99, sole.run, 3, sole.size};
+  ASSERT_TRUE(archive.Apply(now, std::vector<Archive::Release>{{sole.run, 1}}).ok());
+  const ArchiveOfferReply reply = ReplyToOffer({{released, shared, sole, lacking}}, archive, {.files = {shared}});
+  EXPECT_EQ(reply.needless, (std::vector{released, shared}));
+  EXPECT_EQ(reply.wanted, lacking);
 }
 
 TEST_F(Archiving, TheFirstFileNeverGoes) {

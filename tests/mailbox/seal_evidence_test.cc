@@ -172,6 +172,37 @@ TEST_F(SealsEvidence, GapThatAnyCopyClosesIsNoDamage) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
 }
 
+TEST_F(SealsEvidence, FragmentsOutlastTheirSpoolIfAMachineWasGivenUp) {
+  const sctp::Tsn ahead = a().replica->associations.table().Find(id)->inbound.received.cumulative() + 9;
+  AppendRecord(stale, sctp::Fact{sctp::ChunkHeld{id, ahead, {.payload = Payload(AsBytes("half")), .beginning = true}}});
+  SpoolHere(stale, 10);
+  GiveUp(kA);
+  application->Receive();
+  Read();
+  Release();
+  RestartPrimaryKeepingRoll(b().folder);
+  EXPECT_THAT(b().spools(), IsEmpty());
+  ASSERT_THAT(b().folder.files, SizeIs(1));
+  const spool::Index kept = spool::ReadIndex(b().folder, spool::IdOfFile(b().folder.files.begin()->first).value());
+  ASSERT_THAT(kept.blocks, SizeIs(1));
+  EXPECT_EQ(kept.blocks.begin()->second.fragments.value().tsns.first, ahead);
+}
+
+TEST_F(SealsEvidence, CommitsOfAPartialCopyHoldHoweverManyRangesNameThem) {
+  SetRoll({.lineage = kFirst, .last = {kA, kB}});
+  SpoolHere(Named(latest, {kA, kB}), 20);
+  ReleasedNames names;
+  names.AddMessage(id.value, {{1}, {uint64_t{1} << 40}});
+  for (uint64_t other = 1; other <= 400'000; ++other) names.AddMessage(id.value + other, {{1}, {1}});
+  b().spooled_commits.Add({{1}, 20}, "app", names);
+  b().spooled_commits.OnRevealed(b().spooled_revealed = {{1}, 20});
+  SpoolHere(Partial(), 30, /*is_partial=*/true);
+  Reboot(0);
+  Run(10s);
+  ASSERT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "unknown accepted"));
+}
+
 // As `hitless spool remove` leaves it where no primary answers.
 TEST_F(SealsEvidence, EmptyCopyOfARemovedSpoolStillSupersedesTheOlderOnes) {
   b().roll = Roll();

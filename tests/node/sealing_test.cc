@@ -112,34 +112,51 @@ TEST_F(BrokenCatchUp, ShowsTheLossOfThePrimarysDisk) {
 }
 
 // B joins, and takes over while its WAL is still filling. So only A's disk has the messages, and only B's the commit.
-TEST_F(BrokenCatchUp, OfAWalThatWasServedFromRepeatsNothingThatWasCommittedMeanwhile) {
-  constexpr uint32_t kMessages = 1700, kCommitted = 100;
-  Receive(2, kMessages);
-  RunFor(1s);
-  pair.sound_disk = Side::kB;
-  pair.sound_kib_takes = 1ms;
-  ResetShelf(Side::kB);
-  pair.Start(Side::kB);
-  while (pair.node(Side::kB).role() != Role::kStandby) pair.RunFor(1ms);
-  pair.RunFor(24ms);
-  pair.PowerOff(Side::kA);
-  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
-  pair.Bid(Side::kB, {1}, 64 * kMiB);
-  for (int turn = 0; pair.messages_delivered < kMessages; pair.RunFor(8ms)) ASSERT_LT(++turn, 100);
-  pair.FromApplication(Side::kB, mailbox::frame::Commit{.first = {1}, .through = {kCommitted + 1}});  // and the Up
-  const size_t sacks = pair.sacks;
-  for (const uint32_t tsn : {kMessages + 1, kMessages + 2})
-    pair.FromPeer(Side::kB, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
-  for (int turn = 0; pair.sacks == sacks; pair.RunFor(8ms)) ASSERT_LT(++turn, 100);  // It is behind the commit.
-  ASSERT_EQ(pair.node(Side::kB).status().wal, WalState::kFilling);
+class CommitInAFillingWal : public BrokenCatchUp {
+ protected:
+  static constexpr uint32_t kMessages = 1700, kCommitted = 100;
 
-  pair.PowerOff(Side::kB);
-  pair.sound_kib_takes = 0s;
-  ResetShelf(Side::kA);
-  pair.Start(Side::kA);
-  Boot(Side::kB);
-  EXPECT_EQ(ReadMessagesOfSpool(), kMessages - kCommitted + 2);
-}
+  void SetUp() override {
+    Receive(2, kMessages);
+    RunFor(1s);
+    pair.sound_kib_takes = 1ms;
+    JoinAndTakeOver(Side::kB);
+    pair.Bid(Side::kB, {1}, 64 * kMiB);
+    for (int turn = 0; pair.messages_delivered < kMessages; pair.RunFor(8ms)) ASSERT_LT(++turn, 100);
+    pair.FromApplication(Side::kB, mailbox::frame::Commit{.first = {1}, .through = {kCommitted + 1}});  // and the Up
+    ReceiveTwoMore(Side::kB);
+  }
+  void JoinAndTakeOver(Side side) {
+    pair.sound_disk = side;
+    ResetShelf(side);
+    pair.Start(side);
+    for (int turn = 0; pair.node(side).role() != Role::kStandby; pair.RunFor(1ms)) ASSERT_LT(++turn, 10'000);
+    pair.RunFor(24ms);
+    pair.PowerOff(Other(side));
+    for (int turn = 0; pair.node(side).role() != Role::kPrimary; pair.RunFor(1ms)) ASSERT_LT(++turn, 10'000);
+  }
+  // Their SACK is behind all that came before.
+  void ReceiveTwoMore(Side side) {
+    const size_t sacks = pair.sacks;
+    for (int each = 0; each < 2; ++each)
+      pair.FromPeer(side, tag, fuzz::DataChunk(++last_tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+    for (int turn = 0; pair.sacks == sacks; pair.RunFor(1ms)) ASSERT_LT(++turn, 800);
+    ASSERT_EQ(pair.node(side).status().wal, WalState::kFilling);
+  }
+  size_t ReadAfterPowerCutOf(Side side) {
+    pair.PowerOff(side);
+    pair.sound_kib_takes = 0s;
+    pair.disk_stalls.reset();
+    ResetShelf(Side::kA);
+    pair.Start(Side::kA);
+    Boot(Side::kB);
+    return ReadMessagesOfSpool();
+  }
+
+  uint32_t last_tsn = kMessages;
+};
+
+TEST_F(CommitInAFillingWal, IsNotRepeated) { EXPECT_EQ(ReadAfterPowerCutOf(Side::kB), last_tsn - kCommitted); }
 
 TEST_F(LonePrimarysLineage, WaitsForTheMateIfTheArbiterWasWiped) {
   pair.PowerOff(Side::kA);

@@ -2,6 +2,7 @@
 
 import json
 import secrets
+import shutil
 import subprocess
 import sys
 
@@ -50,20 +51,48 @@ def _await_protection(fleet):
     eventually(lambda: all(fleet.metric(f"10.3.0.{side}:7412", "hitless_redundant") for side in (1, 2)), 30)
 
 
-def test_they_outlast_both_machines_and_a_returning_one_does_not_undo_a_drop(folder):
+def _make_fleet(folder, spares):
     for name in "app.key", "peer.key":
         (folder / name).write_text(secrets.token_hex(32))
     application = APPLICATION.format(key=folder / "app.key")
     tables = application + "[limits]\nreceive_memory = 8388608"
-    fleet = SparedFleet(folder, pairs=1, spares=2, settings="vacant_after_ms = 2500", tables=tables)
+    (folder / "p.toml").write_text(PEER + application)
+    return SparedFleet(folder, pairs=1, spares=spares, settings="vacant_after_ms = 2500", tables=tables)
+
+
+def _read_and_die(fleet):
+    fleet.office.shell("ip address add 10.1.255.1/16 dev switch")
+    fleet.office.start("hitless", "run", "p.toml")
+    server = _run(fleet.office, "pair0", "10.3.0.1,10.3.0.2", SERVER)
+    assert _run(fleet.office, "peer", "10.3.255.1", CLIENT).wait(60) == 0
+    server.kill()
+
+
+def test_a_replaced_machine_hands_in_those_that_only_it_has(folder):
+    fleet = _make_fleet(folder, spares=1)
     try:
         fleet.start()
-        (folder / "p.toml").write_text(PEER + application)
-        fleet.office.shell("ip address add 10.1.255.1/16 dev switch")
-        fleet.office.start("hitless", "run", "p.toml")
-        server = _run(fleet.office, "pair0", "10.3.0.1,10.3.0.2", SERVER)
-        assert _run(fleet.office, "peer", "10.3.255.1", CLIENT).wait(60) == 0
-        server.kill()
+        _read_and_die(fleet)
+        eventually(lambda: _files(folder / "pair0/a") == _files(folder / "pair0/b") != set())
+        for node in "ab":
+            fleet.power_off(("pair0", node))
+        sole = _files(folder / "pair0/b")
+        shutil.rmtree(folder / "pair0/a/run")
+        shutil.rmtree(folder / "pair0/a/state/retained-pair0")
+        fleet.power_on(("pair0", "a"))
+        eventually(lambda: fleet.gateways["pair0", "a"].status().get("held_by") == {"b": "spare0"}, 40)
+        fleet.power_on(("pair0", "b"))
+        eventually(lambda: _files(folder / "pair0/a") == _files(folder / "spare0") == sole, 30)
+        eventually(lambda: not _files(folder / "pair0/b"), 30)
+    finally:
+        fleet.close()
+
+
+def test_they_outlast_both_machines_and_a_returning_one_does_not_undo_a_drop(folder):
+    fleet = _make_fleet(folder, spares=2)
+    try:
+        fleet.start()
+        _read_and_die(fleet)
         eventually(lambda: _files(folder / "pair0/a") == _files(folder / "pair0/b") != set())
         moved = _files(folder / "pair0/b")  # A later file may die with its machine, while its reads stay in the state.
 

@@ -114,6 +114,7 @@ class Daemon {
   Instant blocks_offered_at_ = kLongAgo;
   std::atomic<bool> offering_blocks_ = false;
   Archivist archivist_{config_, log_};
+  SpoolThread::OfferDesk offers_{gateway_.spools(), std::bind_front(&Archivist::TakeOffer, &archivist_)};
   Pools pools_{log_};
   AdminServer admin_;
   // What must not hold up the loop, in order. The disk and the network must not wait for each other.

@@ -185,18 +185,20 @@ absl::Status Archive::Apply(Instant now, std::span<const Release> releases) {
     ++edition_;
   }
   std::ranges::copy_if(files_, std::back_inserter(released), [&](const File& file) { return IsReleased(file); });
+  lock.unlock();
   absl::Status status;
-  for (const File& file : released) {
-    lock.unlock();
-    spool::Folder::Error error = folder_.Remove(MarkerOf(file));
-    if (!error) error = folder_.Remove(ArchiveNameOf(file));
-    lock.lock();
-    if (error) status.Update(absl::UnavailableError(*error));
-    if (!error && files_.erase(file) != 0) bytes_ -= file.size;
-    NoteChecked(file, /*is_damaged=*/false);
-    ++edition_;
-  }
+  for (const File& file : released) status.Update(Remove(file));
   return status;
+}
+
+absl::Status Archive::Remove(const File& file) {
+  spool::Folder::Error error = folder_.Remove(MarkerOf(file));
+  if (!error) error = folder_.Remove(ArchiveNameOf(file));
+  const std::lock_guard lock(mutex_);
+  if (!error && files_.erase(file) != 0) bytes_ -= file.size;
+  NoteChecked(file, /*is_damaged=*/false);
+  ++edition_;
+  return error ? absl::UnavailableError(*error) : absl::OkStatus();
 }
 
 absl::Status Archive::ReleaseFiles(Instant now, const auto& is_meant) {

@@ -82,6 +82,7 @@ class Archive {
   bool CheckNext();
 
   absl::Status Apply(Instant now, std::span<const Release> releases);
+  absl::Status Remove(const File& file);              // that is released, or that its pair has taken over
   absl::Status Drop(Instant now, const Run& spared);  // the other runs of that application
   // Releases the oldest files that their runs do not need, while they are beyond the ring or the room is short.
   absl::Status Trim(Instant now, size_t wal_room);

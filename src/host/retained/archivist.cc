@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "host/system/clock.h"
 #include "host/system/secure_random.h"
 #include "log/replica.h"
@@ -47,9 +49,8 @@ void StoreSoleFiles(node::Node& node, std::span<const Archive::File> all) {
 
 }  // namespace
 
-// A spare may serve several pairs from one `state_dir`.
 Archivist::Archivist(const Config& config, EventLog& log)
-    : log_(log), folder_(config.state_dir / ("retained-" + config.pair)), sight_{config.accepted_keys()} {}
+    : log_(log), folder_(ArchivePath(config.state_dir, config.pair)), sight_{config.accepted_keys()} {}
 
 void Archivist::DoAll(std::span<Chore> chores) {
   for (const Chore& chore : chores) chore();
@@ -318,6 +319,31 @@ AdminReply Archivist::Answer(const AdminRequest& request) {
     }
     return answer;
   });
+}
+
+// The disk may hang, and the caller must not.
+ArchiveOfferReply Archivist::TakeOffer(ArchiveOffer offer) {
+  constexpr Duration kPatience = 2s;
+  if (!is_open_ || writer_.unfinished() > 2) return {};
+  const auto reply = std::make_shared<std::promise<ArchiveOfferReply>>();
+  std::future<ArchiveOfferReply> taken = reply->get_future();
+  writer_.Push([this, reply, offer = std::move(offer)] {
+    if (offer.given && archive_.Lacks(*offer.given)) Store(*offer.given, offer.contents);
+    const bool is_shared_now = Now() < all_shared_at_.load() + 3 * kIdleArchiveStep;
+    const auto theirs = is_shared_now ? mates() : std::make_shared<const Archive::Inventory>();
+    reply->set_value(ReplyToOffer(offer, archive_, *theirs));
+  });
+  return taken.wait_for(kPatience) == std::future_status::ready ? taken.get() : ArchiveOfferReply();
+}
+
+// The mate may lack it, so its earlier word that it has all counts no longer.
+void Archivist::Store(const Archive::File& file, ByteView contents) {
+  absl::Status status = archive_.CheckRoom(file, sight().wal_room);
+  if (status.ok()) status = archive_.Add(Now(), file, contents);
+  if (!status.ok()) return Warn(status);
+  has_files_ = true;
+  changed_at_ = Now();
+  all_shared_at_ = kLongAgo;
 }
 
 void Archivist::Warn(const absl::Status& failure) {

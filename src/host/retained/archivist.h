@@ -2,6 +2,7 @@
 
 #include "base/event_log.h"
 #include "host/retained/archive_calls.h"
+#include "host/retained/hand_in.h"
 #include "host/spool/disk_folder.h"
 #include "host/system/worker.h"
 #include "node/node.h"
@@ -39,6 +40,9 @@ class Archivist {
   // For the admin's threads.
   AdminReply Answer(const AdminRequest& request);
   Archive& archive() { return archive_; }
+
+  // For the spools' thread, on the primary.
+  ArchiveOfferReply TakeOffer(ArchiveOffer offer);
 
  private:
   using Chore = std::function<void()>;
@@ -80,6 +84,7 @@ class Archivist {
   std::shared_ptr<const Archive::Inventory> mates() const;
   std::vector<Archive::File> ListSoleFiles() const;
   void Fetch(const AdminClient& mate, const Key& key, const Archive::File& file);
+  void Store(const Archive::File& file, ByteView contents);  // of another machine
   void Warn(const absl::Status& failure);
 
   EventLog& log_;

@@ -14,7 +14,9 @@ bool HasSpools(const std::filesystem::path& path) {
   DiskFolder folder(path);
   return std::ranges::any_of(folder.List().value_or(std::vector<std::string>()), [&](const std::string& name) {
     const std::optional<spool::SpoolId> id = spool::IdOfFile(name);
-    return id && !spool::IsTrace(spool::ReadHead(folder, *id));
+    if (!id) return false;
+    const spool::Index index = spool::ReadHead(folder, *id);
+    return !spool::IsTrace(index) && !index.is_for_joining();
   });
 }
 
@@ -30,9 +32,10 @@ bool MayHaveWal(const std::filesystem::path& folder) {
 void SpoolDispatch::SetServed(std::optional<size_t> pair) {
   const std::lock_guard lock(mutex_);
   served_ = pair ? std::optional(repertoire_.StateDirOf(*pair)) : std::nullopt;
-  awaited_by_.clear();  // A machine that serves reads no other pair's record.
+  awaited_by_.clear();
   if (served_) {
     shelves_.erase(*served_);
+    archives_.erase(*served_);
     spooled_.insert(*served_);
   }
   if (!poller_) poller_.emplace("spool-dispatch", std::vector<int>(), std::bind_front(&SpoolDispatch::Step, this));
@@ -48,13 +51,42 @@ void SpoolDispatch::OnReading(size_t pair, const pair::Reading& reading) {
 Instant SpoolDispatch::Step(Instant now) {
   std::set<Folder> tended;
   for (size_t pair = 0; pair < repertoire_.pairs().size(); ++pair) {
-    if (const Folder folder = repertoire_.StateDirOf(pair); tended.insert(folder).second) Tend(pair, folder);
+    const Folder folder = repertoire_.StateDirOf(pair);
+    if (!tended.insert(folder).second) continue;
+    Watch(now, pair, folder);
+    TendSpools(pair, folder);
+    TendArchive(pair, folder);
   }
   return now + kBetweenLooks;
 }
 
+// An idle machine reads every record anyway. One that serves has a folder for each pair that it has served.
+void SpoolDispatch::Watch(Instant now, size_t pair, const Folder& folder) {
+  std::unique_lock lock(mutex_);
+  const bool serves_another = served_ && served_ != folder;
+  lock.unlock();
+  if (std::error_code unseen; serves_another && std::filesystem::exists(folder, unseen)) {
+    const auto on_reading = std::bind_front(&SpoolDispatch::OnReading, this, pair);
+    watches_.try_emplace(folder, repertoire_, pair, on_reading).first->second.Step(now);
+  } else {
+    watches_.erase(folder);
+  }
+}
+
+void SpoolDispatch::TendArchive(size_t pair, const Folder& folder) {
+  const std::filesystem::path path = ArchivePath(folder, repertoire_.pairs()[pair].pair);
+  std::error_code not_there;
+  const bool has_files = !std::filesystem::is_empty(path, not_there) && !not_there;
+  const std::lock_guard lock(mutex_);
+  if (has_files && folder != served_) {
+    archives_.try_emplace(folder, path, log_).first->second.Step(repertoire_.PairAsItIs(pair));
+  } else {
+    archives_.erase(folder);
+  }
+}
+
 // The disk may hang, so it is read without the lock.
-void SpoolDispatch::Tend(size_t pair, const Folder& folder) {
+void SpoolDispatch::TendSpools(size_t pair, const Folder& folder) {
   std::unique_lock lock(mutex_);
   if (folder == served_) return;
   const bool is_awaited = awaited_by_.contains(folder);

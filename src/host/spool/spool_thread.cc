@@ -26,7 +26,7 @@ void SpoolThread::Work(std::span<Job> jobs) {
   bool had_orders = false;
   for (Job& job : jobs) {
     had_orders = had_orders || !std::holds_alternative<NextStep>(job);
-    if (auto* const order = std::get_if<spool::Order>(&job)) shelf_.Execute(std::move(*order));
+    if (auto* const order = std::get_if<spool::Order>(&job)) Execute(std::move(*order));
     if (const auto* const task = std::get_if<std::function<void()>>(&job)) (*task)();
   }
   if (had_orders) Report();
@@ -36,8 +36,27 @@ void SpoolThread::Work(std::span<Job> jobs) {
   if (shelf_.wants_step()) worker_.Push(NextStep{});
 }
 
+void SpoolThread::SetTakeOffer(TakeOffer take) {
+  const std::lock_guard lock(mutex_);
+  take_offer_ = std::move(take);
+}
+
+void SpoolThread::Execute(spool::Order order) {
+  if (const auto* const view = std::get_if<spool::View>(&order))
+    is_primary_ = view->standing == spool::Standing::kPrimary;
+  const auto* const call = std::get_if<spool::Call>(&order);
+  ByteView message = call != nullptr ? ByteView(call->message) : ByteView();
+  const std::optional<RawRecord> record = TakeRecord(message);
+  std::optional<ArchiveOffer> offer = record ? DecodeRecordAs<ArchiveOffer>(*record) : std::nullopt;
+  if (!offer) return shelf_.Execute(std::move(order));
+  Bytes& reply = replies_.emplace_back(spool::Report::Answer{call->connection}).bytes;
+  const std::lock_guard lock(mutex_);
+  if (is_primary_ && take_offer_) AppendRecord(reply, take_offer_(*std::move(offer)));
+}
+
 void SpoolThread::Report() {
   spool::Report report = shelf_.TakeReport();
+  std::ranges::move(std::exchange(replies_, {}), std::back_inserter(report.replies));
   if (report.call) courier_.Call(*std::exchange(report.call, std::nullopt));
   report_(std::move(report));
 }

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "host/retained/hand_in.h"
 #include "host/spool/courier.h"
 #include "host/spool/timed_folder.h"
 #include "spool/shelf.h"
@@ -12,6 +13,18 @@ namespace hitless::host {
 // destroyed, it finishes writing.
 class SpoolThread {
  public:
+  using TakeOffer = std::function<ArchiveOfferReply(ArchiveOffer)>;
+  // While it lives, it takes the offers of retained reads that couriers bring to a primary.
+  class OfferDesk {
+   public:
+    OfferDesk(SpoolThread& thread, TakeOffer take) : thread_(thread) { thread_.SetTakeOffer(std::move(take)); }
+    OfferDesk(const OfferDesk&) = delete;
+    ~OfferDesk() { thread_.SetTakeOffer(nullptr); }
+
+   private:
+    SpoolThread& thread_;
+  };
+
   // `report` is called on that thread.
   SpoolThread(std::filesystem::path folder, EventLog& log, std::function<void(spool::Report)> report);
   ~SpoolThread() { courier_.Stop(); }
@@ -26,11 +39,17 @@ class SpoolThread {
   using Job = std::variant<NextStep, spool::Order, std::function<void()>>;
 
   void Work(std::span<Job> jobs);
+  void Execute(spool::Order order);
   void Report();
+  void SetTakeOffer(TakeOffer take);
 
   TimedFolder folder_;
   spool::Shelf shelf_;
   const std::function<void(spool::Report)> report_;
+  std::mutex mutex_;  // for the next
+  TakeOffer take_offer_;
+  bool is_primary_ = false;
+  std::vector<spool::Report::Answer> replies_;  // to offers
   Courier courier_;
   Worker<Job> worker_;
 };

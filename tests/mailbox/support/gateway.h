@@ -60,8 +60,9 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   // Whichever is primary is side B in it. One without it waits only for a mate that it reaches, or while either claims
   // to have more.
   std::optional<Roll> roll;
-  uint64_t spooled_index = 0;  // that the next copy has reached. Zero, as in a spool of version 2.0.0.
-  LogStamp spooled_revealed;   // likewise
+  uint64_t spooled_index = 0;           // that the next copy has reached. Zero, as in a spool of version 2.0.0.
+  LogStamp spooled_revealed;            // likewise
+  spool::NamedCommits spooled_commits;  // likewise
   bool has_old_mate = false;
   uint64_t wal_room = 0;
   uint64_t most_fetched_in_memory = 0;

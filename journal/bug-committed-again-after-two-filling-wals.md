@@ -1,0 +1,13 @@
+# Committed messages came again after two filling WALs
+
+Found by the outside test of disks (disks-4). Status: mended.
+
+**How it showed.** Both gateways were restarted under a backlog, so both WALs were filling. The primary lost power, and then its successor. The spool repeated the messages of an accepted commit, with intact disks.
+
+**Cause.** A filling WAL names what its commits consumed. The names in its last batch count only if no copy is of a later epoch, since nothing in that WAL says that they were revealed. The successor had already freed that commit, so it did not name it again.
+
+**Fix.** The record says where each epoch ended for its successor. A partial copy's names are now settled by that, as a whole copy's last commits were.
+
+**Cost.** None. If the arbiter has lost that record too, the last batch's messages still come again, flagged.
+
+**Tests.** `CommitInAFillingWal.IsNotRepeatedThoughASuccessorsWalWasFillingToo`.

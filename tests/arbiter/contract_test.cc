@@ -183,6 +183,18 @@ TEST_P(ArbiterTest, ARecordIsAnotherPairsIfNeitherItsKeyNorAnAddressIsOurs) {
   EXPECT_FALSE(is_refused(ours)) << "it has only changed its key";
 }
 
+TEST_P(ArbiterTest, APairWhoseNodesAreRenamedKeepsItsRecord) {
+  Config config = server_->ConfigFor("pair");
+  config.key_names = {"ours"};
+  pair::Record record = RecordOfEpoch(1);
+  record.arbiter = empty_.arbiter;
+  const pair::Reading written = Must(TrySwap(*Must(Connect(config)), empty_, record));
+  for (Machine& machine : config.machines) machine.name = "rack1-" + machine.name;
+  EXPECT_EQ(Must(Must(Connect(config))->Read()), written);
+  config.machines[1].admin = "203.0.113.4:7412";
+  EXPECT_FALSE(Must(Connect(config))->Read().ok());
+}
+
 TEST_P(ArbiterTest, ARestoredRecordWithAFormerKeyAndFormerAddressesCountsAsNone) {
   Config config = server_->ConfigFor("pair");
   config.key_names = {"former"};

@@ -119,17 +119,17 @@ class JsonArbiter : public Arbiter {
     return named.machines[0].name == machines_[0].name && named.machines[1].name == machines_[1].name;
   }
 
-  // A pair may change its key or its addresses, but not both at once. Where the record names no key, the hosts must do,
-  // since `ports.admin` changes for both nodes together.
+  // A pair may change its key, its addresses or its nodes' names, but one at a time. Where the record names no key, the
+  // hosts must do, since `ports.admin` changes for both nodes together.
   bool IsOurs(const NamedRecord& named) const {
     const auto place = [&](const Machine& machine) {
       return named.key_name.empty() ? machine.admin.substr(0, machine.admin.rfind(':')) : machine.admin;
     };
     const auto& [a, b] = named.machines;
-    if (!HasOurNodes(named)) return false;
-    if (cluster_ != 0 && cluster_ == named.record.lineage.cluster_id) return true;
-    return std::ranges::count(key_names_, named.key_name) > 0 || place(a) == place(machines_[0]) ||
-           place(b) == place(machines_[1]);
+    const bool has_our_key = std::ranges::count(key_names_, named.key_name) > 0;
+    const int in_our_places = int{place(a) == place(machines_[0])} + int{place(b) == place(machines_[1])};
+    if (!HasOurNodes(named)) return has_our_key && in_our_places == 2;
+    return (cluster_ != 0 && cluster_ == named.record.lineage.cluster_id) || has_our_key || in_our_places > 0;
   }
 
   const Machines machines_;

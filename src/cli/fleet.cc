@@ -16,7 +16,7 @@ namespace {
 
 absl::Status AddNode(const host::arbiter::Machine& machine, FleetMember& member) {
   const auto admin = ParseAdmin(machine.admin);
-  if (!IsSafeName(member.name) || !IsSafeName(machine.name) || !admin) {
+  if (!IsSafeName(machine.name) || !admin) {
     return absl::DataLossError("its record has a malformed name or address");
   }
   member.addresses.push_back(admin->first);
@@ -75,10 +75,11 @@ absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options) 
     records->emplace(name, absl::NotFoundError("it is in the inventory, but etcd has no record of it"));
   std::vector<FleetMember> fleet;
   for (const auto& [name, record] : *records) {
-    if (fnmatch(options.pairs.c_str(), name.c_str(), 0) != 0) continue;
+    // A pair's user may write any key below its own, and no such key is another pair's.
+    if (!IsSafeName(name) || fnmatch(options.pairs.c_str(), name.c_str(), 0) != 0) continue;
     FleetMember& member = fleet.emplace_back(FleetMember{name, record.status()});
     if (!record.ok()) continue;
-    if (!options.key_dir.empty() && IsSafeName(name)) {
+    if (!options.key_dir.empty()) {
       const absl::StatusOr<Bytes> read =
           host::ReadDerivedKey(options.key_dir / (name + ".key"), host::AdminKey::kPurpose);
       if (!read.ok()) return absl::InvalidArgumentError(read.status().message());

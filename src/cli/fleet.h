@@ -50,7 +50,7 @@ struct FleetSpare {
   bool waits_for_side() const { return state == "idle" || state == "no-arbiter"; }
 };
 
-// Changes one pair, and says what it did.
+// Changes one pair, and says what it did. A pair that it skips is Cancelled, which stops no other.
 using Procedure = std::function<absl::StatusOr<std::string>(FleetMember&)>;
 // Likewise for a spare that serves none, once every pair is done.
 using SpareProcedure = std::function<absl::StatusOr<std::string>(FleetSpare&, const std::vector<FleetMember>&)>;

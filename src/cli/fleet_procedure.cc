@@ -114,17 +114,22 @@ Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& op
   const auto treat = [&](size_t index) {
     const absl::StatusOr<std::string>& result = results[index].emplace(Treat((*fleet)[index], procedure));
     progress->Ended((*fleet)[index].name + ": " + result.value_or(std::string(result.status().message())));
-    return result.ok() || options.dry_run;
+    return result.ok() || absl::IsCancelled(result.status()) || options.dry_run;
   };
   // The first goes alone, so that a bad change costs one pair its protection and not several.
-  if (json["failed"].empty() && treat(0))
-    InParallel(fleet->size() - 1, options.at_once, [&](size_t index) { return treat(index + 1); });
+  size_t next = 0;
+  bool goes_on = json["failed"].empty();
+  for (bool is_first = true; goes_on && is_first && next < fleet->size(); ++next) {
+    goes_on = treat(next);
+    is_first = absl::IsCancelled(results[next]->status());
+  }
+  if (goes_on) InParallel(fleet->size() - next, options.at_once, [&](size_t index) { return treat(next + index); });
   progress.reset();
 
   for (size_t index = 0; index < results.size(); ++index) {
     const std::string& name = (*fleet)[index].name;
     const auto& result = results[index];
-    if (!result) {
+    if (!result || absl::IsCancelled(result->status())) {
       json["untouched"].push_back(name);
     } else if (result->ok()) {
       json["done"].push_back(name);
@@ -139,7 +144,7 @@ Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& op
       ? PrintJson(json)
       : fmt::print("{} {}, {} failed, {} untouched.\n", json["done"].size(), options.dry_run ? "checked" : "done",
                    json["failed"].size(), json["untouched"].size());
-  return json["failed"].empty() ? Exit::kDone : Exit::kFailed;
+  return json["failed"].empty() && json["untouched"].empty() ? Exit::kDone : Exit::kFailed;
 }
 
 }  // namespace hitless::cli

@@ -41,10 +41,9 @@ class PairRoll {
 
   absl::Status Run() {
     member_.Refresh();
+    if (std::ranges::any_of(nodes(), &Node::in_maintenance))
+      return absl::CancelledError("it was skipped: a machine is in maintenance");
     if (absl::Status status = Protection(); !status.ok()) return Explain("it was not touched", status);
-    if (std::any_of(nodes().begin(), nodes().end(), std::mem_fn(&Node::in_maintenance))) {
-      return absl::FailedPreconditionError("it was not touched: a machine is in maintenance");
-    }
     holders_ = HoldersIn(nodes().front());
     const size_t standby = nodes()[0].Is("standby") ? 0 : 1;
     const absl::Status status = Restart(standby);

@@ -27,6 +27,7 @@ absl::StatusOr<std::vector<FleetSpare>> ListEnlisted(const FleetOptions& options
   for (const FleetMember& member : fleet) {
     for (auto [each, end] = enlisted->equal_range(member.name); each != end; ++each) {
       const FleetSpare spare = {pair::GivenName(each->second.name), each->second.admin};
+      if (!IsSafeName(spare.name) || !ParseAdmin(spare.address)) continue;
       auto known = std::ranges::find_if(
           spares, [&](const FleetSpare& other) { return other.name == spare.name && other.address == spare.address; });
       if (known == spares.end()) known = spares.insert(known, spare);

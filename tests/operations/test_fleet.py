@@ -109,6 +109,12 @@ def test_a_roll_bears_a_silence_of_etcd_as_a_primary_is_stopped(fleet):
     assert [each["reason"] for each in fleet.gateways["east", "a"].ask("history")] == ["first-start", "switchover"]
 
 
+def test_roll_goes_on_behind_a_pair_in_maintenance_and_says_that_it_is_incomplete(fleet):
+    fleet.host.ask("maintenance", "on", "--config", fleet.gateways["east", "b"].config)
+    result = fleet.roll("--pairs", "[ew]*", expect=1)
+    assert (result["done"], result["failed"], result["untouched"]) == (["west"], [], ["east"])
+
+
 def test_roll_stops_at_the_first_pair_that_does_not_regain_protection(fleet):
     fleet.broken.add(("north", "b"))
     result = fleet.roll("--at-once", 1, "--timeout", 4, expect=1)

@@ -30,6 +30,15 @@ def test_status_lists_a_pair_of_the_inventory_that_etcd_does_not_know(fleet: Spa
     assert "north,south" in fleet.office.ask("fleet", "status", *LOGIN, "--inventory", "inventory", expect=2)["error"]
 
 
+def test_keys_below_a_pairs_own_are_no_pairs_and_no_spares(fleet: SparedFleet) -> None:
+    user = "root:" + (fleet.folder / "root.password").read_text().strip()
+    for key in "/hitless/spares/pair0/\x1b[2J\nforged", "/hitless/pairs/pair0/\x1b[1A\nforged/record":
+        put = fleet.office.run("etcdctl", "--endpoints", ETCD, "--user", user, "put", key, "x")
+        assert put.returncode == 0, put.stderr
+    text = fleet.office.run("hitless", "fleet", "status", *LOGIN).stdout
+    assert "pair0" in text and "forged" not in text
+
+
 def test_reload_fails_if_the_spare_refuses_its_files(fleet: SparedFleet) -> None:
     copy = fleet.folder / "spare0/pairs/pair0/hitless.toml"
     # It loads, and may differ from the pair's, but does not go with endpoints that have no TLS.

@@ -12,6 +12,7 @@
 #include "host/config/parts.h"
 #include "host/kernel/inspection.h"
 #include "host/kernel/leftovers.h"
+#include "host/spare/repertoire.h"
 #include "host/streams/credentials.h"
 #include "host/system/socket.h"
 
@@ -87,6 +88,13 @@ std::vector<std::string> FindClashes(const host::Config& config) {
   return clashes;
 }
 
+// As `run` reads them, which takes this machine's addresses.
+std::vector<std::string> ObjectionsToOtherPairs(const host::Config& config) {
+  if (!config.spares || config.spares->other_pairs.empty()) return {};
+  const auto repertoire = host::Repertoire::Load(config, config.spares->other_pairs, config.spares->name);
+  return repertoire.ok() ? repertoire->passed_over() : std::vector<std::string>();
+}
+
 }  // namespace
 
 // Loading has checked all that can be pinned to a line. This tries what only its user can judge.
@@ -97,6 +105,7 @@ Outcome Check(const host::Config& config) {
   if (config.bgp && geteuid() == 0) status.Update(BirdConfiguration({&config, 1}, config.self().management).status());
   if (objections.empty() && !status.ok()) objections.emplace_back(status.message());
   if (objections.empty()) objections = FindClashes(config);
+  if (objections.empty()) objections = ObjectionsToOtherPairs(config);
   if (!objections.empty()) return absl::InvalidArgumentError(fmt::to_string(fmt::join(objections, "\n")));
   WarnOfRefusedMonitors(config);
   WarnOfFilesForRootOnly(config);

@@ -58,6 +58,8 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
   std::error_code shown_by_the_next_step;
   std::filesystem::create_directories(host::SpareFolder(first.run_dir), shown_by_the_next_step);
   host::Log log(first.log_format, repertoire.name());
+  for (const std::string& why : repertoire.passed_over())
+    log.Write(Severity::kWarning, "pair_passed_over", "This machine is no spare for one of `other_pairs`: " + why);
   std::map<uint16_t, std::unique_ptr<host::kernel::KeptTables>> guards;  // by bird's port
   for (const host::Config& each : repertoire.pairs()) {
     if (!each.bgp || guards.contains(each.bgp->port)) continue;

@@ -5,6 +5,7 @@
 #include "base/record_stream.h"
 #include "log/environment.h"
 #include "log/range.h"
+#include "pair/config.h"
 #include "replication/feed.h"
 
 // The byte stream between the two machines. The follower dials, and speaks first.

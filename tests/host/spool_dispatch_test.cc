@@ -41,6 +41,15 @@ class SpareWithBothFiles : public testing::Test {
   RecordingLog log_;
 };
 
+TEST_F(SpareWithBothFiles, ThatHasASideOfItsOwnPassesOverAFileThatCannotBeRead) {
+  std::filesystem::permissions(scratch_.Write("pair.key", std::string(64, 'a')), std::filesystem::perms::owner_read);
+  const std::filesystem::path broken = scratch_.Write("north.toml", "pair = ");
+  const Repertoire repertoire = Repertoire::Load(LoadConfig(WriteFileOf("a")).value(), {broken}, "spare").value();
+  EXPECT_EQ(repertoire.pairs().size(), 1U);
+  EXPECT_EQ(repertoire.passed_over().size(), 1U);
+  EXPECT_FALSE(Repertoire::Load(std::nullopt, {WriteFileOf("a"), broken}, "spare").ok());
+}
+
 TEST_F(SpareWithBothFiles, LeavesTheFolderOfItsGatewayAlone) {
   std::filesystem::permissions(scratch_.Write("pair.key", std::string(64, 'a')), std::filesystem::perms::owner_read);
   const Repertoire repertoire = Repertoire::Load(std::nullopt, {WriteFileOf("a"), WriteFileOf("b")}, "spare").value();

@@ -54,13 +54,15 @@ absl::StatusOr<Repertoire> Repertoire::Load(const std::optional<Config>& own, st
     return absl::InvalidArgumentError("a machine's name is 1 to 64 letters, digits, '-' and '_'; give it another");
   }
   repertoire.has_own_side_ = own.has_value();
-  absl::Status status = own ? repertoire.Add(*own) : absl::OkStatus();
+  if (absl::Status status = own ? repertoire.Add(*own) : absl::OkStatus(); !status.ok()) return status;
   for (const fs::path& file : FilesIn(paths)) {
     const absl::StatusOr<Config> config = LoadConfig(file);
-    if (!config.ok()) return absl::InvalidArgumentError(config.status().message());
-    if (status.ok() && !repertoire.Serves(config->pair, config->node.pair.side)) status = repertoire.Add(*config);
+    absl::Status added = config.status();
+    if (config.ok() && !repertoire.Serves(config->pair, config->node.pair.side)) added = repertoire.Add(*config);
+    if (added.ok()) continue;
+    if (!own) return absl::InvalidArgumentError(added.message());
+    repertoire.passed_over_.emplace_back(added.message());
   }
-  if (!status.ok()) return status;
   if (repertoire.pairs_.empty()) return absl::InvalidArgumentError("there is no configuration of a pair to serve");
   return repertoire;
 }

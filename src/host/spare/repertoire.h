@@ -17,6 +17,8 @@ class Repertoire {
   const std::string& name() const { return name_; }
   pair::MachineName full_name() const { return name_ + "@" + address_.ToString(); }
   const std::vector<Config>& pairs() const { return pairs_; }  // its own first
+  // Why some other pairs' files cannot be used. That must not keep a machine from its own side.
+  const std::vector<std::string>& passed_over() const { return passed_over_; }
   bool has_own_side() const { return has_own_side_; }
   const std::vector<pair::Spare::Candidate>& candidates() const { return candidates_; }
 
@@ -41,6 +43,7 @@ class Repertoire {
   bool has_own_side_ = false;
   IpAddress address_;  // the machine's own, on the management network
   std::vector<Config> pairs_;
+  std::vector<std::string> passed_over_;
   std::vector<pair::Spare::Candidate> candidates_;
 };
 

@@ -25,10 +25,11 @@ def gateway(lab, monkeypatch):
 
 
 def test_a_death_does_not_abort_a_peer_that_has_stopped_reading(run, peer, port):
-    first, association = run(PARTS % 1000, *BY_ECHO), peer.connect(port)
-    peer.send(association, b"request")
-    time.sleep(2)  # for it to fill all buffers
+    first, association = run(PARTS % 200, *BY_ECHO), peer.connect(port)
+    for number in range(20):
+        peer.send(association, b"request %d" % number)
+        time.sleep(0.1)  # Each is a step of its own, until all buffers are full.
     first.crash()
-    run(PARTS % 0, *BY_ECHO)
-    eventually(lambda: b"request" in peer.got() or peer.of(hitless.Down))
+    run(PARTS % 0, *BY_ECHO).await_turn()
+    eventually(lambda: b"request 19" in peer.got() or peer.of(hitless.Down))
     assert peer.of(hitless.Down) == []

@@ -11,3 +11,5 @@ Found by the newcomer's trial (newcomer-5), after it had failed `make test` on a
 **Cost.** One read of a thread's variable for each call.
 
 **Test.** `test_a_signal_that_comes_before_a_call_has_begun_to_wait_interrupts_it` raises the signal from within the call's first system call.
+
+**Other processors (K38).** The handler that counts, and that passes a signal on to the main thread, was built only for x86-64. It is now built everywhere, and only the restarting of calls is particular to x86-64. We had no other processor, so we ran `test_signals.py` on x86-64 with that part compiled out.

@@ -2,8 +2,8 @@
 // with EINTR, though it may be one that never does so on Linux, such as stdio's write to a file. So each such handler
 // is installed with SA_RESTART, behind one of ours, which gives EINTR to just the calls that would have had it.
 //
-// Only on x86-64 does a handler's context show that a call is about to be restarted.
-#if defined(__x86_64__) && !defined(__ILP32__)
+// Only on x86-64 does a handler's context show that a call is about to be restarted. Elsewhere ours adds no SA_RESTART,
+// and only sees to it that the library's own system calls make no thread miss a signal.
 #include <poll.h>
 #include <sys/file.h>
 #include <sys/wait.h>
@@ -22,6 +22,9 @@ using Handler = void (*)(int, siginfo_t*, void*);  // One that takes only the nu
 
 std::array<std::atomic<Handler>, NSIG> handlers;
 std::array<std::atomic<int>, NSIG> added_flags;
+
+#if defined(__x86_64__) && !defined(__ILP32__)
+constexpr int kOurFlags = SA_RESTART | SA_SIGINFO;
 
 bool WouldWait(int descriptor, short event, long flags = 0) {
   pollfd watch{descriptor, event};
@@ -92,6 +95,24 @@ bool IsInterruptible(const gregset_t& registers) {
   }
 }
 
+// To restart a call, the kernel puts its number back and steps back over the `syscall` instruction. That instruction
+// has left the address behind it in RCX.
+void InterruptIfItWaits(ucontext_t& context) {
+  constexpr uint8_t kSyscall[] = {0x0f, 0x05};
+  gregset_t& registers = context.uc_mcontext.gregs;
+  if (registers[REG_RCX] == registers[REG_RIP] + std::ssize(kSyscall) &&
+      std::memcmp(std::bit_cast<void*>(registers[REG_RIP]), kSyscall, sizeof kSyscall) == 0 &&
+      IsInterruptible(registers)) {
+    registers[REG_RAX] = -EINTR;
+    registers[REG_RIP] = registers[REG_RCX];
+  }
+}
+#else
+constexpr int kOurFlags = SA_SIGINFO;
+
+void InterruptIfItWaits(ucontext_t&) {}
+#endif
+
 // proc(5): the state is the third field, and the blocked signals the thirty-second.
 bool WouldMainThreadTake(int number) {
   std::array<char, 1024> text{};
@@ -112,18 +133,9 @@ bool PassToMainThread(int number, const siginfo_t& info) {
          tgkill(getpid(), getpid(), number) == 0;
 }
 
-// To restart a call, the kernel puts its number back and steps back over the `syscall` instruction. That instruction
-// has left the address behind it in RCX.
 void OnSignal(int number, siginfo_t* info, void* context) {
-  constexpr uint8_t kSyscall[] = {0x0f, 0x05};
-  gregset_t& registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   const int saved = errno;
-  if (registers[REG_RCX] == registers[REG_RIP] + std::ssize(kSyscall) &&
-      std::memcmp(std::bit_cast<void*>(registers[REG_RIP]), kSyscall, sizeof kSyscall) == 0 &&
-      IsInterruptible(registers)) {
-    registers[REG_RAX] = -EINTR;
-    registers[REG_RIP] = registers[REG_RCX];
-  }
+  InterruptIfItWaits(*static_cast<ucontext_t*>(context));
   const bool was_admitting = is_admitting_signals;
   const bool is_passed_on = was_admitting && PassToMainThread(number, *info);
   errno = saved;
@@ -153,7 +165,7 @@ int sigaction(int number, const struct sigaction* action, struct sigaction* befo
   if (action && NeedsOurs(number, *action)) {
     ours = *std::exchange(action, &ours);
     handlers[number] = std::exchange(ours.sa_sigaction, OnSignal);
-    ours.sa_flags |= added_flags[number] = ~ours.sa_flags & (SA_RESTART | SA_SIGINFO);
+    ours.sa_flags |= added_flags[number] = ~ours.sa_flags & kOurFlags;
   }
   const int result = HITLESS_NEXT(sigaction)(number, action, before);
   if (result == 0 && before && before->sa_sigaction == OnSignal) {
@@ -178,4 +190,3 @@ int siginterrupt(int number, int interrupts) noexcept {
 
 }  // extern "C"
 #pragma GCC visibility pop
-#endif

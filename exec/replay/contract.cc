@@ -27,17 +27,21 @@ ProfileKey KeyOn(Profile profile, uint64_t link, std::string_view rest) {
 }
 
 // RFC 3261, 8.2.6.2: a response has the Call-ID, the CSeq and the Vias of its request. The forks of a request differ
-// only in the top Via's branch (17.2.3). Only a final response ends the transaction, and an ACK has none (17.1.1.3).
+// only in the top Via's branch (17.2.3).
+ProfileKey SipKeyOf(client::Association link, const SipMessage& sip, absl::string_view cseq) {
+  const std::string call(sip.Field("call-id", "i"));
+  std::string sequence = absl::StrReplaceAll(cseq, {{"\t", " "}});
+  absl::RemoveExtraAsciiWhitespace(&sequence);
+  if (call.empty() || sequence.empty()) return {};
+  return KeyOn(Profile::kSip, link, call + '\n' + sequence + '\n' + sip.Branch());
+}
+
+// Only a final response ends the transaction, and an ACK has none (17.1.1.3).
 ProfileKey SipKeyOf(client::Association link, ByteView message, bool is_read) {
   const SipMessage sip(message);
   const bool is_request = sip.is_request() && !absl::StartsWith(sip.start_line(), "ACK ");
   const bool is_final = sip.is_response() && !absl::StartsWith(sip.start_line(), "SIP/2.0 1");
-  if (!(is_read ? is_request : is_final)) return {};
-  const std::string call(sip.Field("call-id", "i"));
-  std::string sequence = absl::StrReplaceAll(sip.Field("cseq"), {{"\t", " "}});
-  absl::RemoveExtraAsciiWhitespace(&sequence);
-  if (call.empty() || sequence.empty()) return {};
-  return KeyOn(Profile::kSip, link, call + '\n' + sequence + '\n' + sip.Branch());
+  return (is_read ? is_request : is_final) ? SipKeyOf(link, sip, sip.Field("cseq")) : ProfileKey{};
 }
 
 ProfileKey ProfileKeyOf(const Contract& contract, Protocol protocol, client::Association link, ByteView message,
@@ -78,6 +82,13 @@ Contract::Terms Contract::TermsOfRead(Protocol protocol, client::Association lin
 std::string Contract::KeyOfWrite(Protocol protocol, client::Association link, ByteView message) const {
   if (finished_by == FinishedBy::kRest || finished_by == FinishedBy::kCall) return {};
   return ProfileKeyOf(*this, protocol, link, message, /*is_read=*/false).bytes;
+}
+
+// RFC 3261, 9.1: a CANCEL has the Call-ID, the sequence number and the top Via of its INVITE.
+std::string Contract::KeyCancelledBy(client::Association link, ByteView message) {
+  const SipMessage sip(message);
+  if (!sip.is_request() || !absl::StartsWith(sip.start_line(), "CANCEL ")) return {};
+  return SipKeyOf(link, sip, absl::StrReplaceAll(sip.Field("cseq"), {{"CANCEL", "INVITE"}})).bytes;
 }
 
 std::string Contract::KeyOfCall(uint64_t serial) { return KeyOn(Profile::kCall, serial, {}).bytes; }

@@ -45,6 +45,8 @@ struct Contract {
   Terms TermsOfRead(Protocol protocol, client::Association link, ByteView message, uint64_t serial,
                     bool is_transcribed = false) const;
   std::string KeyOfWrite(Protocol protocol, client::Association link, ByteView message) const;
+  // Of the request that this read withdraws, and that must not be repeated without it. Empty if there is none.
+  static std::string KeyCancelledBy(client::Association link, ByteView message);
   static std::string KeyOfCall(uint64_t serial);
 
   FinishedBy finished_by = FinishedBy::kProtocol;

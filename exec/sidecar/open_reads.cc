@@ -148,6 +148,11 @@ void OpenReads::Expose(Id id) {
   NoteChange(id, found->second);
 }
 
+void OpenReads::ExposeByKey(std::string_view key) {
+  for (auto each = by_key_.lower_bound({key, 0}); each != by_key_.end() && each->first == key; ++each)
+    Expose(each->second);
+}
+
 void OpenReads::CountDeath(Id id) {
   Read& read = reads_.at(id);
   read.deaths = static_cast<uint8_t>(std::min(read.deaths + 1, UINT8_MAX));

@@ -98,6 +98,7 @@ class OpenReads {
   void Match();
   void OnEffect();
   void Expose(Id id);  // An effect may have followed this one.
+  void ExposeByKey(std::string_view key);
   void CountDeath(Id id);
   void ForgetForward(Id id);
   void MarkAsListed(Id id);

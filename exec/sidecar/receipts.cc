@@ -138,6 +138,7 @@ Receipts::Id Receipts::OnRead(Record& record, Protocol protocol, bool is_transcr
   Contract::Terms terms =
       request != 0 ? Contract::Terms{.at_rest = AtRest::kStaysOpen} : TermsOf(record, protocol, is_transcribed);
   const bool is_followed = is_request && !association.lost && (terms.may_repeat || record.sequence == 0);
+  if (const std::string key = Contract::KeyCancelledBy(link, record.payload); !key.empty()) open_.ExposeByKey(key);
   OpenReads::Stored stored = StoredFrom(association.up, record.TakeMessage());
   stored.is_diameter = is_request;
   stored.ssn = record.header.info.sinfo_ssn;

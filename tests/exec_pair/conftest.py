@@ -87,9 +87,9 @@ def run(lab, gateway, port, name, aside):
     """Starts programs under `hitless exec`, all as one application."""
     started = []
 
-    def start(text, *options):
+    def start(text, *options, **more):
         options = ["-a", name, "--aside", aside.file, *gateway, *options]
-        started.append(Program(text, port, options, lab.folder / f"{name}-{len(started)}"))
+        started.append(Program(text, port, options, lab.folder / f"{name}-{len(started)}", **more))
         return started[-1]
 
     yield start

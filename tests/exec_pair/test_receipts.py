@@ -274,3 +274,21 @@ def test_a_late_receipt_for_a_predecessors_read_finishes_none_of_the_successors(
     peer.await_messages(2)
     second.crash()
     assert aside.payloads() == [b"first", b"second"]
+
+
+def test_an_invite_that_has_been_cancelled_is_not_given_again(run, peer, port, aside):
+    text = r"""
+ours = listening().accept()[0]
+while message := ours.recv(200):
+    if message.startswith(b"CANCEL"): ours.send(b"SIP/2.0 200 OK" + message[message.index(b"\r\n"):])
+"""
+    request = b"%s sip:a@b SIP/2.0\r\nVia: SIP/2.0/SCTP proxy;branch=z9hG4bK%d\r\nCall-ID: 7\r\nCSeq: 1 %s\r\n\r\n"
+    other, cancelled, cancel = (
+        request % (verb, fork, verb) for verb, fork in [(b"INVITE", 1), (b"INVITE", 2), (b"CANCEL", 2)]
+    )
+    first, association = run(text, "--finished-by", "answer"), peer.connect(port)
+    for each in other, cancelled, cancel:
+        peer.send(association, each)
+    peer.await_messages(1)
+    first.crash()
+    assert (answers_of_a_successor(run, peer, association)[1:], aside.payloads()) == ([other], [cancelled])

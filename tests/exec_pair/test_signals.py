@@ -9,7 +9,7 @@ import pytest
 from lab import eventually
 from test_processes import compiled
 
-pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="docs/exec.md has that limit")
+RECVFROM = dict(x86_64=45, aarch64=207)[platform.machine()]
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -71,6 +71,7 @@ def finished(run, folder, body):
     return program
 
 
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="exec/README.md has that limit")
 def test_calls_on_files_do_not_fail_under_a_storm_of_signals(run, tmp_path):
     assert finished(run, tmp_path, NEVER_INTERRUPTED).said("failures") == ["0"]
 
@@ -95,7 +96,7 @@ door.accept()
     program.await_saying("ready")
     for count in range(1, 41):
         # Python itself misses a signal that comes just before it blocks.
-        eventually(lambda: Path(f"/proc/{program.child()}/syscall").read_text().startswith("45 "))  # recvfrom
+        eventually(lambda: Path(f"/proc/{program.child()}/syscall").read_text().startswith(f"{RECVFROM} "))
         os.kill(program.child(), signal.SIGUSR1)
         program.await_saying("signal", count)
 

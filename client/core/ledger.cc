@@ -57,7 +57,7 @@ void Ledger::OnAttached(const frame::Attached& attached) {
 
 void Ledger::OpenBudget(Entry& entry) {
   if (entry.budget) entry.budget->queued -= entry.queued;
-  entry.budget = budgets_.Open(entry.peer);
+  entry.budget = budgets_.Open(entry.peer, entry.is_dialled);
   entry.budget->queued += entry.queued;
 }
 
@@ -146,6 +146,7 @@ void Ledger::OnUp(const sctp::AssociationInfo& info) {
   entry.tags = info.tags();
   entry.buffer = info.send_buffer;
   if (!info.peer_addresses.empty()) entry.peer = info.peer_addresses.front();
+  entry.is_dialled = info.context != 0;
   OpenBudget(entry);
 }
 

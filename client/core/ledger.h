@@ -79,6 +79,7 @@ class Ledger {
     RequestNumber last_inherited;
     RequestNumber last_failed;
     IpAddress peer;
+    bool is_dialled = false;
 
     bool is_refused() const { return refused || refused_for_peer; }
     bool waits_for_others() const { return refused_for_peer && queued == 0; }

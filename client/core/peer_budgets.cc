@@ -9,7 +9,7 @@ bool PeerBudgets::SetTerms(const frame::Attached& attached) {
   return true;
 }
 
-std::shared_ptr<PeerBudgets::Budget> PeerBudgets::Open(const IpAddress& address) {
+std::shared_ptr<PeerBudgets::Budget> PeerBudgets::Open(const IpAddress& address, bool is_dialled) {
   if (budgets_.size() >= sweep_at_size_) {
     absl::erase_if(budgets_, [](const auto& entry) { return entry.second.expired(); });
     sweep_at_size_ = 2 * budgets_.size() + 1;
@@ -20,7 +20,8 @@ std::shared_ptr<PeerBudgets::Budget> PeerBudgets::Open(const IpAddress& address)
   const bool has_name = named != terms_.named.end();
   std::weak_ptr<Budget>& known = budgets_[has_name ? named->networks.front().address : address];
   std::shared_ptr<Budget> budget = known.lock();
-  if (!budget) known = budget = std::make_shared<Budget>(Budget{has_name ? named->send_memory : terms_.send_memory});
+  const auto usual = is_dialled && terms_.dials_backends ? std::nullopt : terms_.send_memory;
+  if (!budget) known = budget = std::make_shared<Budget>(Budget{has_name ? named->send_memory : usual});
   return budget;
 }
 

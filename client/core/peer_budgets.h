@@ -28,7 +28,7 @@ class PeerBudgets {
   // Returns whether they have changed, which makes void every budget that was opened before.
   bool SetTerms(const frame::Attached& attached);
   // The same one for every address of a peer, for as long as anybody holds it.
-  std::shared_ptr<Budget> Open(const IpAddress& address);
+  std::shared_ptr<Budget> Open(const IpAddress& address, bool is_dialled = false);
 
   void SetOverdrawn(bool is_overdrawn) { is_overdrawn_ = is_overdrawn; }  // see SendMemoryWatch
 

@@ -20,11 +20,12 @@ constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it
 constexpr Duration kConfirmationDelay = 2ms;
 
 // Workers divide each limit among them, as they do the send memory.
-frame::PeerTerms PeerTermsOf(const sctp::Config& config, Share share) {
+frame::PeerTerms PeerTermsOf(const sctp::Config& config, const std::string& application, Share share) {
   const auto part_of = [&](std::optional<size_t> limit) {
     return limit ? std::optional<uint64_t>(*limit / std::max(share.seats, 1u)) : std::nullopt;
   };
-  frame::PeerTerms terms{part_of(config.peer_send_memory)};
+  frame::PeerTerms terms{.send_memory = part_of(config.peer_send_memory),
+                         .dials_backends = config.pools.contains(application)};
   for (const sctp::NamedPeer& peer : config.peers) terms.named.push_back({peer.addresses, part_of(peer.send_memory)});
   return terms;
 }
@@ -49,7 +50,7 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       takes_table_ahead_(attach.takes_table_ahead),
       predecessor_(predecessor),
       send_memory_(send_memory.part() / std::max(share.seats, 1u)),
-      peer_terms_(PeerTermsOf(config, share)),
+      peer_terms_(PeerTermsOf(config, application, share)),
       delivered_(std::min(attach.received, mailbox_.position().last)),
       passed_(delivered_) {
   OnCredit(attach.credit);

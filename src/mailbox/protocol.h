@@ -411,6 +411,7 @@ struct PeerTerms {
 
   std::optional<uint64_t> send_memory;  // of any address that no named peer has
   std::vector<Named> named;
+  bool dials_backends = false;  // The first limit is not for what this application dials. Attached has it last.
   friend bool operator==(const PeerTerms&, const PeerTerms&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.send_memory, self.named); }
 };
@@ -433,7 +434,8 @@ struct Attached {
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
           self.first_owner, self.first_aside, Appended(self.share.seat), Appended(self.share.seats),
-          Appended(self.generation), Appended(self.peers), Appended(self.predecessor), Appended(self.wal_resumption));
+          Appended(self.generation), Appended(self.peers), Appended(self.predecessor), Appended(self.wal_resumption),
+          Appended(self.peers.dials_backends));
   }
 };
 

@@ -126,6 +126,31 @@ def test_a_backend_is_added_and_another_removed_under_load(pool):
     await_protection(pool.site.a, pool.site.b)
 
 
+def test_a_backend_is_not_held_to_the_limit_of_one_peer(pool):
+    for gateway in pool.site.a, pool.site.b:
+        gateway.append(
+            f"[limits]\npeer_max_associations = 1\n[peer.switch]\naddresses = ['{PEER}']\nmax_associations = 9"
+        )
+        gateway.ask("reload")
+    pool.open_peers()
+    pool.assert_echoed(range(PEERS))
+
+
+def test_a_reload_refuses_a_pool_that_would_take_an_applications_associations(make_site):
+    site = make_site()
+    site.start_arbiter()
+    site.a.start(), site.b.start()
+    await_protection(site.a, site.b)
+    site.start_peer([2905])
+    eventually(lambda: site.a.ask("associations"))
+    for gateway in site.a, site.b:
+        text = re.sub(
+            r"\[\[application\]\]\n.*\n.*\n", f'[pool.echo]\nbackends = ["{ONE}"]\n', gateway.config.read_text()
+        )
+        gateway.config.write_text(text.replace('application = "echo"', 'pool = "echo"'))
+        assert "Give the pool another name" in gateway.ask("reload", expect=1)["error"]
+
+
 def test_with_no_backend_peers_are_closed_and_refused_and_their_messages_listed(pool):
     site = pool.site
     pool.open_peers()

@@ -133,6 +133,7 @@ void ReadPools(Section& file, const PoolListeners& listeners,
         PoolSettings{.name = std::string(name), .reserved_ports = {reserved.begin(), reserved.end()}});
     if (std::ranges::count(config.applications, name, &ApplicationConfig::name) != 0)
       section.Reject("backends", "belongs to a pool with the name of an [[application]]; rename one of them");
+    sctp.pools.insert(pool.name);
     ReadBackends(section, config);
     section.ReadChoice("balance", pool.balance, {"spread", "together"});
     section.ReadChoice("on_move", pool.on_move, {"reset", "keep", "close"});

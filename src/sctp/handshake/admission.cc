@@ -3,7 +3,7 @@
 namespace hitless::sctp {
 
 Admission Admit(const Context& context, std::span<const IpAddress> addresses, uint16_t peer_port, uint16_t local_port,
-                bool replaces) {
+                bool replaces, bool is_backend) {
   const Store& store = context.store;
   const NamedPeer* const named = FindNamedPeer(context.config, addresses.front());
   PeerAccount* const account = named ? store.accounts().Find(named->name) : store.accounts().Find(addresses.front());
@@ -13,7 +13,7 @@ Admission Admit(const Context& context, std::span<const IpAddress> addresses, ui
   Admission admission = Admission::kGranted;
   if (store.directives().blocks.Match({named ? named->name : std::string_view(), addresses, peer_port, local_port})) {
     admission = Admission::kBlocked;
-  } else if (!replaces && account && account->associations >= limit) {
+  } else if (!replaces && (named || !is_backend) && account && account->associations >= limit) {
     admission = Admission::kPeerIsFull;
   }
   if (account && admission != Admission::kGranted) ++account->counters.refused_handshakes;

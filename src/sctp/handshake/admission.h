@@ -10,6 +10,6 @@ enum class Admission { kGranted, kBlocked, kPeerIsFull };
 // is the one that the handshake uses, and none is one that the peer has merely listed. One that `replaces` another
 // takes no more room. It allocates nothing.
 Admission Admit(const Context& context, std::span<const IpAddress> addresses, uint16_t peer_port, uint16_t local_port,
-                bool replaces = false);
+                bool replaces = false, bool is_backend = false);
 
 }  // namespace hitless::sctp

@@ -69,7 +69,8 @@ AssociationId Initiator::Open(const Dial& dial, uint64_t connect_context) {
   Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group, ours), dial.application, dial.group);
   const AssociationId id = image.control.id = context_.store.next_id();
   image.control.connect_context = connect_context;
-  image.control.peer = Affiliation::Of(context_.config, dial.addresses.front());
+  image.control.peer =
+      Affiliation::Of(context_.config, dial.addresses.front(), context_.config.pools.contains(dial.application));
   image.control.group = GroupFor(context_.config, dial.addresses.front(), image.control.group);
   PeerAddresses& addresses = image.control.addresses;
   for (const IpAddress& ip : dial.addresses) {

@@ -111,7 +111,8 @@ Answer OrderDesk::Connect(const std::string& application, const Order& order) {
     }
   }
   if (IsTaken(dial)) return Answer::kInUse;
-  const Admission admission = Admit(context_, dial.addresses, dial.port, dial.local_port);
+  const Admission admission = Admit(context_, dial.addresses, dial.port, dial.local_port, /*replaces=*/false,
+                                    config.pools.contains(application));
   if (admission == Admission::kBlocked) return Answer::kNotPermitted;
   if (admission != Admission::kGranted || context_.store.table().size() >= config.max_associations)
     return Answer::kNoRoom;

@@ -122,7 +122,8 @@ Instant PeerSweep::Step() {
 }
 
 size_t PeerSweep::Visit(const Tcb& tcb) {
-  Affiliation peer = Affiliation::Of(context_.config, tcb.peer.origin);
+  const bool is_backend = tcb.connect_context != 0 && context_.config.pools.contains(tcb.application);
+  Affiliation peer = Affiliation::Of(context_.config, tcb.peer.origin, is_backend);
   const bool changed = peer != tcb.peer;
   std::optional timers = GroupFor(context_.config, tcb.peer.origin, tcb.group);
   if (timers == tcb.group) timers.reset();

@@ -2,9 +2,10 @@
 
 namespace hitless::sctp {
 
-Affiliation Affiliation::Of(const Config& config, const IpAddress& origin) {
+Affiliation Affiliation::Of(const Config& config, const IpAddress& origin, bool is_backend) {
   const NamedPeer* const named = FindNamedPeer(config, origin);
-  return named ? Affiliation{origin, named->name, named->limits} : Affiliation{origin, {}, config.peer_limits};
+  if (named) return {origin, named->name, named->limits};
+  return {origin, {}, is_backend ? PeerLimits{} : config.peer_limits};
 }
 
 const NamedPeer* FindNamedPeer(const Config& config, const IpAddress& address) {

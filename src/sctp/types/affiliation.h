@@ -12,7 +12,7 @@ struct Affiliation {
   std::string name;  // that the configuration gives it, if any
   PeerLimits limits;
 
-  static Affiliation Of(const Config& config, const IpAddress& origin);
+  static Affiliation Of(const Config& config, const IpAddress& origin, bool is_backend = false);
   std::string ToString() const { return name.empty() ? origin.ToString() : name; }
 
   friend bool operator==(const Affiliation&, const Affiliation&) = default;

@@ -127,6 +127,9 @@ struct Config {
   std::vector<Listener> listeners;
   std::vector<Dial> dials;
   std::vector<Permit> permits;
+  // The applications that are a proxy's pools. What one of those dials is a *backend*, which serves many peers. So the
+  // limits of a peer without a name are not for it.
+  std::set<std::string> pools;
   size_t max_associations = 200'000;
   size_t receive_memory = 8192 * kMiB;  // over all associations
   size_t send_memory = 8192 * kMiB;

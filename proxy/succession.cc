@@ -125,11 +125,14 @@ bool Succession::OnWritten(client::Message& message, bool is_backend_left) {
     if (treatment == kChanged && !keeps_state)
       ends_.GiveUp("its new backend serves other identities or areas than it was told");
     if (treatment != kPass) {
+      swallowed_at_ = shared_.now;
+      watchdogs_ += exec::IsWatchdogRequest(message.payload) ? 1 : 0;
       transcript_.OnWithheld(message.payload, keeps_state);
       if (ends_.keeps_peer() && exec::IsRan(transcript_.protocol())) SendToPeer(replay_->TakeNews());
       return false;
     }
   }
+  if (!audited_.empty() && IsNeedlessAnswer(message)) return false;
   return !is_backend_left || !IsRoutingNews(ProtocolOf(message), message.payload) || !Defer(message);
 }
 
@@ -151,6 +154,28 @@ bool Succession::Defer(const client::Message& news) {
   audits_.push_back(letter);
   is_changed_ = true;
   return true;
+}
+
+// The peer has not asked, so it need not hear that a destination is within reach, unless it has doubts.
+bool Succession::IsNeedlessAnswer(const client::Message& message) {
+  if (!IsRoutingNews(exec::Protocol::kM3ua, message.payload)) return false;
+  const exec::Move move = exec::Classify(exec::Protocol::kM3ua, message.payload);
+  const auto is_audited = [&](uint32_t destination) { return audited_.contains(destination); };
+  const bool is_answer = !move.keys.empty() && std::ranges::all_of(move.keys, is_audited);
+  for (const uint32_t destination : move.keys) {
+    if (const auto found = audited_.find(destination); found != audited_.end()) audited_.erase(found);
+  }
+  return is_answer && move.reassures && !transcript_.leaves_doubts();
+}
+
+// A Diameter node discards traffic until its watchdogs are answered. It sends each at once upon the last answer.
+bool Succession::AwaitsWatchdog() {
+  constexpr uint8_t kMostWatchdogs = 3;
+  constexpr Duration kFollowsAtOnce = 20ms, kFollowsItsAnswer = 100ms;
+  if (transcript_.protocol() != exec::Protocol::kDiameter) return false;
+  if (watchdogs_ > kMostWatchdogs) return false;
+  const bool is_amid = watchdogs_ != 0 && watchdogs_ < kMostWatchdogs;
+  return !ends_.IsPast(swallowed_at_ + (is_amid ? kFollowsItsAnswer : kFollowsAtOnce));
 }
 
 void Succession::OnSendingToPeer(const client::Message& message) {
@@ -231,6 +256,8 @@ void Succession::EndProbe() {
 
 void Succession::BeginMove() {
   probed_at_.reset();
+  audited_.clear();
+  watchdogs_ = 0;
   SetMoving(true);
   replayed_at_ = released_at_ = std::nullopt;
   is_changed_ = true;
@@ -352,6 +379,7 @@ void Succession::Step() {
       ends_.GiveUp("its new backend has not answered the opening exchange");
     return;
   }
+  if (!released_at_ && AwaitsWatchdog()) return;
   if (!probed_at_) SetMoving(false);
   const bool has_room = ends_.has_peer() && ends_.HasRoomToPeer();
   replayed_at_ = replayed_at_.value_or(shared_.now);
@@ -366,7 +394,11 @@ void Succession::Step() {
   replay_->EndQuiet();
   SendToPeer(replay_->TakeNews());
   is_changed_ |= !audits_.empty();
-  for (exec::Letter& audit : std::exchange(audits_, {})) ends_.SendOwnToBackend(std::move(audit));
+  for (exec::Letter& audit : std::exchange(audits_, {})) {
+    for (const uint32_t destination : exec::Classify(exec::Protocol::kM3ua, audit.payload).keys)
+      audited_.insert(destination);
+    ends_.SendOwnToBackend(std::move(audit));
+  }
   if (!replay_->is_spent()) return;
   replay_.reset();
   is_changed_ = true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "proxy/batch.h"
 #include "proxy/followed_ues.h"
 #include "proxy/settings.h"
@@ -117,6 +119,8 @@ class Succession {
  private:
   void Observe(exec::Party from, const client::Message& message);
   void SendToPeer(std::vector<exec::Letter> letters);
+  bool IsNeedlessAnswer(const client::Message& message);
+  bool AwaitsWatchdog();
   void EndProbe();
   void OnRejected();
   bool Defer(const client::Message& news);  // Returns false if it cannot.
@@ -148,6 +152,9 @@ class Succession {
   std::optional<Instant> released_at_;  // for the peer's messages, after a replay
   bool must_move_ = false;              // Another association of its radio node has.
   std::optional<Instant> probed_at_;    // while the answer is awaited
+  std::multiset<uint32_t> audited_;     // destinations, until the backend has answered
+  Instant swallowed_at_ = kLongAgo;     // by the replay
+  uint32_t watchdogs_ = 0;              // that it has answered
   bool was_rejected_ = false;           // The last replay was.
   bool is_replay_held_ = false;
   Instant replay_freed_at_ = kLongAgo;

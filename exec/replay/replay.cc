@@ -178,9 +178,10 @@ Replay::Treatment Replay::OnAnswer(const Move& move) {
 
 // Over SCTP, a request could overtake the capabilities answer on another stream. So a node that has accepted a peer
 // sends it a watchdog, and routes nothing to it until it hears from it. That watchdog is part of the opening exchange.
+// So are the three of a node that has seen this peer's link fail (RFC 3539, 3.4.1).
 // The peer's own answer would come only behind the data that has waited for this replay.
 Replay::Treatment Replay::OnWatchdog(ByteView request) {
-  due_.push_back(*std::exchange(watchdog_answer_, std::nullopt));
+  due_.push_back(*watchdog_answer_);
   ReaddressDiameter(request, due_.back().payload);
   return Treatment::kSwallow;
 }

@@ -120,14 +120,18 @@ TEST_F(Bridges, RequestWithAnEndlessKeyTakesNoPlaceInTheTable) {
 }
 
 TEST_F(Bridges, NextBackendIsAskedAboutADestinationThatTheFormerLostAsItWasLeft) {
-  constexpr uint16_t kUnavailable = 0x0201, kAudit = 0x0203;
+  constexpr uint16_t kUnavailable = 0x0201, kAvailable = 0x0202, kAudit = 0x0203;
   AddSecondBackend();
   completes_closes = true;
   Bridge& bridge = OpenActive();
   backends.Execute({Command::Kind::kEmpty, {"one"}});
   Say(bridge, bridge.backend_leg(), Saying(kUnavailable, {0x00120008, 77}));
   Run(1s);
-  EXPECT_EQ(read.back().second, kAudit);
+  ASSERT_EQ(read.back().second, kAudit);
+  const uint64_t passed = counters.to_peers;
+  Say(bridge, bridge.backend_leg(), Saying(kAvailable, {0x00120008, 77}));
+  Run(1ms);
+  EXPECT_EQ(counters.to_peers, passed) << "The peer has never doubted it.";
 }
 
 TEST_F(Bridges, PeerThatIsBehindIsReplayedAtOnceAndGetsItsMessagesInOrder) {
@@ -176,6 +180,29 @@ TEST_F(Bridges, SendThatComesBackLongAfterTheEndOfItsLegIsForwarded) {
 
 Bytes DiameterRequest(uint32_t hop_by_hop) { return Words({0x01000014, 0x8000010f, 3, hop_by_hop, hop_by_hop}); }
 constexpr uint32_t kDiameterIdentifier = 46;
+
+TEST_F(Bridges, RequestsWaitUntilANodeThatReopensItsLinkHasHadThreeWatchdogsAnswered) {
+  const Bytes capabilities = Words({0x01000014, 0x80000101, 0, 1, 1}),
+              accepted = Words({0x01000020, 0x00000101, 0, 1, 1, 268, 0x4000000c, 2001});
+  Bridge& bridge = Arrive();
+  const auto hear = [&](const Bytes& message) {
+    Say(bridge, bridge.backend_leg(), message, kDiameterIdentifier);
+    Run(10ms);
+  };
+  Say(bridge, bridge.peer(), capabilities, kDiameterIdentifier);
+  Run(5ms);
+  hear(accepted);
+  EndLeg(bridge);
+  Say(bridge, bridge.peer(), DiameterRequest(2), kDiameterIdentifier);
+  Run(200ms);
+  const Counters before = counters;
+  hear(accepted);
+  for (const uint32_t number : {7, 8, 9}) hear(Words({0x01000014, 0x80000118, 0, number, number}));
+  EXPECT_EQ(counters.to_backends, before.to_backends);
+  Run(50ms);
+  EXPECT_EQ(counters.to_backends, before.to_backends + 1);
+  EXPECT_EQ(counters.to_peers, before.to_peers);
+}
 
 TEST_F(Bridges, BackendThatAnswersNothingHoldsUpOnlyItsOwnPeers) {
   AddSecondBackend();

@@ -104,6 +104,10 @@ std::string Load(const std::filesystem::path& path) {
   return text.str();
 }
 
+std::filesystem::path PathOf(int file) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file));
+}
+
 // It has no zero, and no period that a misplaced sector could hide in.
 std::string Noise(size_t size, unsigned seed) {
   std::minstd_rand dice(seed);
@@ -328,7 +332,10 @@ TEST_F(WalTest, BlockThatCannotBeReadHidesNothingBehindIt) {
   std::string bytes = Noise(20'000, 1);
   Live([&](Wal& wal) { wal.Append(1, AsAppend(bytes), 1); });
   static size_t end_of_damage;
+  static std::filesystem::path damaged;
+  damaged = FileOf(1);
   on_read = [](int file, size_t size) {
+    if (PathOf(file) != damaged) return true;  // The stock may have a file by now.
     const auto at = static_cast<size_t>(lseek(file, 0, SEEK_CUR));
     return at + size <= 4 * kKiB || at >= end_of_damage;
   };
@@ -384,10 +391,7 @@ TEST_F(WalTest, UnusedFileWithABadSectorLeavesNoDoubtBesideASoundManifest) {
   folder_.Write(unused.filename().string(), std::string(WalFile::kSize, 0));
   static std::filesystem::path bad;
   bad = unused;
-  on_read = [](int file, size_t) {
-    return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file)) != bad ||
-           lseek(file, 0, SEEK_CUR) >= 4096;
-  };
+  on_read = [](int file, size_t) { return PathOf(file) != bad || lseek(file, 0, SEEK_CUR) >= 4096; };
   EXPECT_EQ(Live(), (Contents{{1, "a"}}));
   EXPECT_FALSE(std::filesystem::exists(unused));
 }

@@ -11,6 +11,8 @@ from record import HELD, READS
 from site_of_three import HITLESS, PAYLOADS, TIMEOUT_S, Site, receive, until
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+# The archives of `hitless exec`, and what their versions called a read that was answered.
+REASONS = {"8d79fdb8": "retained", "a88c4fc7": "no_receipt"}
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.split(".")[0])
@@ -58,8 +60,12 @@ def test_spool_is_read_from_its_cursor(stored):
             assert read_spool(application) == (b"state", PAYLOADS[2:])
 
 
-@pytest.mark.parametrize("stored", [path for path in ARCHIVES if "8d79fdb8" in path.name], indirect=True)
-def test_set_aside_messages_and_retained_reads_are_all_exported(stored):
+@pytest.mark.parametrize(
+    "stored, reason",
+    [(path, REASONS[path.name[:8]]) for path in ARCHIVES if path.name[:8] in REASONS],
+    indirect=["stored"],
+)
+def test_set_aside_messages_and_retained_reads_are_all_exported(stored, reason):
     with Site(stored / "exec") as site:
 
         def export(*command):
@@ -79,4 +85,4 @@ def test_set_aside_messages_and_retained_reads_are_all_exported(stored):
         in_files = export("mailbox", "export", "--retained", "-a", "app")
         in_the_wal = export_spool("app/retained/aside")
         assert in_files and in_the_wal
-        assert list(dict.fromkeys(in_files + in_the_wal)) == [("retained", each) for each in [*READS, HELD]]
+        assert list(dict.fromkeys(in_files + in_the_wal)) == [(reason, each) for each in [*READS, HELD]]

@@ -1,0 +1,15 @@
+# A Diameter request got the answer to another subscriber's
+
+Found by the outside test of the connectors (connectors-1). Status: mended.
+
+**How it showed.** A relay died with requests open. Its replacement used the same hop-by-hop identifiers, and 9 of 11 requests got another's answer.
+
+**Cause.** Those identifiers are unique only on one connection, and the successor takes an inherited one for new.
+
+**Fix.** `OwnRequests` notes the successor's requests. An answer is delivered only if it has both identifiers and the Session-Id of one of them, and is otherwise listed. With `keep`, only an answer that the program would mistake is held back.
+
+**What failed.** To change the successor's identifiers on the wire needs no table. It was not built, since a relay's forwards are followed by them, and a program with `keep` may await its predecessor's answers.
+
+**Tests.** `test_a_successor_is_not_given_the_answer_to_its_predecessors_request`.
+
+**Cost.** One entry in memory for each open request of an inherited connection. The proxy forgets them at a takeover, so a late answer to a backend that died before that passes again.

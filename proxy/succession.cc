@@ -77,7 +77,19 @@ bool Succession::IsInTheWay(const client::Message& message) const {
          reset_->Withholds(message.payload, message.name.tsn);
 }
 
+// Whether the message would have this association join a radio node that is being moved or reset.
+bool Succession::JoinsTooEarly(exec::Protocol protocol, ByteView message) const {
+  const auto is_unsettled = [](const Succession* each) {
+    return each->ends_.keeps_peer() && (each->is_moving() || (each->reset_ && each->reset_->is_awaited()));
+  };
+  if (!ends_.keeps_peer() || std::ranges::none_of(shared_.radio_nodes.JoinedBy(protocol, message), is_unsettled))
+    return false;
+  ends_.WakeAt(shared_.now + kOthersStepWithin);
+  return true;
+}
+
 bool Succession::HoldsBack(const client::Message& message) const {
+  if (transcript_.steps().empty() && JoinsTooEarly(ProtocolOf(message), message.payload)) return true;
   // A new ASP could be granted a routing context that one which is being moved has yet to claim again.
   if (!shared_.moving.empty() && transcript_.steps().empty() && ProtocolOf(message) == exec::Protocol::kM3ua)
     return !ends_.IsPast(shared_.progressed_at + 2 * shared_.settings.dead_after);
@@ -352,6 +364,7 @@ void Succession::StepReset() {
 bool Succession::IsReplayHeld() {
   if (!is_replaying() || !ends_.keeps_peer() || !exec::IsRan(transcript_.protocol())) return false;
   if (reset_ && reset_->holds_replay()) return true;
+  if (JoinsTooEarly(transcript_.protocol(), transcript_.OpenFirstRequest())) return true;
   const auto goes_first = [](const Succession* each) {
     return each->transcript_.opens_session() && each->ends_.keeps_peer() && each->is_moving();
   };

@@ -131,6 +131,7 @@ class Succession {
   void StepReset();
   void AdvanceResets();
   std::optional<bool> IsConfirmed();
+  bool JoinsTooEarly(exec::Protocol protocol, ByteView message) const;
   bool IsReplayHeld();
 
   Shared& shared_;

@@ -43,6 +43,17 @@ class RadioNodes {
     return node && node->joiners != 0 ? node->links : std::vector{&link};
   }
 
+  // Those of the node that this message would have an association join. A node uses that association for UEs only once
+  // the message is answered, so it is enough to keep it from the program while they are reset.
+  std::span<Link* const> JoinedBy(Protocol protocol, ByteView message) const {
+    if (nodes_.empty() || !IsRan(protocol)) return {};
+    const Move move = Classify(protocol, message);
+    if (move.kind != Move::Kind::kRequest || move.effect != Move::Effect::kSet) return {};
+    const ByteView named = RanNodeOf(protocol, message);
+    const auto node = nodes_.find({named.begin(), named.end()});
+    return node == nodes_.end() ? std::span<Link* const>() : node->second.links;
+  }
+
  private:
   struct Member {
     Bytes node;  // its global identifier

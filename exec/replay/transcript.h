@@ -128,6 +128,11 @@ class Transcript {
   bool opens_session() const { return std::ranges::count(steps_, Move::Effect::kOpen, &Step::effect) != 0; }
   bool HasSession() const;     // One is open, and is not being opened anew.
   ByteView RadioNode() const;  // the global identifier that the peer has given itself, or nothing
+  // The first request of the peer's, while none has been answered. Otherwise it is empty.
+  ByteView OpenFirstRequest() const {
+    const bool is_open = !steps_.empty() && !steps_.front().answered && !steps_.front().from_peer.empty();
+    return is_open ? steps_.front().from_peer.front().payload : ByteView();
+  }
   bool counts_on_reset() const { return later_.counts_on_reset; }
   // The steps have outgrown a checkpoint, so nothing can be replayed until the session begins again.
   bool overflowed() const { return overflowed_; }

@@ -80,7 +80,7 @@ void Replays::Begin(Association& association) {
     association.replay.emplace(association.transcript, QueueOpenRequests(association));
     association.deadline = context_.now + context_.settings.claim_within;
     // A radio node that is slow or cut off must not hold up the data of the others.
-    if (association.holds_replay()) context_.associations.awaited.erase(&association);
+    if (association.holds_replay() || JoinsTooEarly(association)) context_.associations.awaited.erase(&association);
     if (!association.transcript.opens_session()) return joiners_.push_back(association.shared_from_this());
   }
   Step(association);
@@ -104,6 +104,10 @@ void Replays::OnDown(const Association& association) {
   }
 }
 
+bool Replays::JoinsTooEarly(const Association& association) const {
+  return context_.resets.JoinsTooEarly(association.transcript.protocol(), association.transcript.OpenFirstRequest());
+}
+
 // An exchange with no opening joins a session that an older association has opened, as in 3GPP TS 38.412, 7.
 void Replays::BeginJoiners() {
   if (joiners_.empty()) return;
@@ -118,8 +122,8 @@ void Replays::BeginJoiners() {
       return other != each.get() && other->transcript.opens_session() && !other->is_ending() &&
              (!other->socket || other->is_replaying());
     };
-    const bool waits =
-        each->up.association > oldest_opening || std::ranges::any_of(context_.resets.NodeOf(*each), goes_first);
+    const bool waits = each->up.association > oldest_opening ||
+                       std::ranges::any_of(context_.resets.NodeOf(*each), goes_first) || JoinsTooEarly(*each);
     waits ? joiners_.push_back(std::move(each)) : Step(*each);
   }
 }
@@ -233,6 +237,7 @@ void Replays::GiveUp(Association& association, Ending ending) {
 
 // A replay is not late while the program is working through the others, or may be waiting in a connect.
 void Replays::OnDeadline(Association& association) {
+  if (association.is_replaying() && JoinsTooEarly(association)) return;
   if (association.is_replaying() &&
       std::ranges::any_of(context_.resets.NodeOf(association), &Association::holds_replay))
     return;

@@ -40,6 +40,7 @@ class Replays {
   static uint64_t QueueOpenRequests(Association& association);
   void Give(Association& association, Letter letter);
   void SendNews(Association& association);
+  bool JoinsTooEarly(const Association& association) const;
   void BeginJoiners();
   void StepJuniors();
   void GiveDue(Association& association);

@@ -22,6 +22,7 @@ bool Resets::Settles(Association& association, Protocol protocol, ByteView messa
 void Resets::OnResumed() {
   nodes_ = {};
   inherited_.clear();
+  latecomers_.clear();
   awaited_.clear();
 }
 
@@ -96,9 +97,24 @@ void Resets::Identify(Association& association, const client::Message& message) 
   Close(association, "has had an opening exchange that cannot be replayed");
 }
 
-bool Resets::Admits(const Association& association) const {
-  if (!association.reset || association.is_ending() || association.waiting.size() > Reset::kMostWaiting) return true;
+bool Resets::JoinsTooEarly(Protocol protocol, ByteView message) const {
+  return std::ranges::any_of(nodes_.JoinedBy(protocol, message), [](const Association* each) {
+    return !each->is_ending() && (each->reset->is_awaited() || each->is_replaying());
+  });
+}
+
+bool Resets::Admits(Association& association) {
+  if (inherited_.empty() && !association.reset) return true;
   const auto* const message = association.waiting.front().As<client::Message>();
+  if (message && association.transcript.steps().empty() && !association.is_ending()) {
+    const Protocol protocol =
+        association.ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
+    if (JoinsTooEarly(protocol, message->payload)) {
+      latecomers_.insert(association.shared_from_this());
+      return false;
+    }
+  }
+  if (!association.reset || association.is_ending() || association.waiting.size() > Reset::kMostWaiting) return true;
   return !message || !association.reset->IsUndecided(message->payload, message->name.tsn);
 }
 
@@ -190,6 +206,7 @@ void Resets::MakeRoom(Association& association) {
 }
 
 Instant Resets::Turn() {
+  for (const AssociationRef& each : std::exchange(latecomers_, {})) context_.inflow.PumpInParts(*each);
   if (awaited_.empty() || !context_.can_commit() || context_.succession.is_over()) return kNever;
   if (context_.now < due_) return due_;
   for (auto each = awaited_.begin(); each != awaited_.end();) {

@@ -23,7 +23,9 @@ class Resets {
   bool Inherit(Association& association);
   void Begin(Association& association);  // once the program has it
   void OnArrival(Association& association, const client::Message& message);
-  bool Admits(const Association& association) const;  // its next event
+  bool Admits(Association& association);  // its next event
+  // Whether the message would have an association join a radio node that is not yet reset and replayed.
+  bool JoinsTooEarly(Protocol protocol, ByteView message) const;
   // Whether the message is kept from the program, in its turn.
   bool Withholds(Association& association, client::Message& message);
   void Close(Association& association, std::string_view why);
@@ -55,7 +57,8 @@ class Resets {
   std::vector<AssociationRef> inherited_;  // with a Reset. It keeps those of the next two alive.
   RadioNodes<Association> nodes_;
   std::map<Association*, Awaited, IsOlder> awaited_;
-  Instant due_ = kNever;  // the earliest of those
+  std::set<AssociationRef> latecomers_;  // whose next message joins too early
+  Instant due_ = kNever;                 // the earliest of those
 };
 
 }  // namespace hitless::exec

@@ -7,6 +7,14 @@ from lab import BY_CALL, Peer, eventually
 from test_resets import NGAP, Node, Run, pdu, reads_through
 
 PROBE = pdu(0, 0)
+SETUP, JOINING = pdu(0, 21, (27, b"node")), pdu(0, 35, (27, b"node"))
+CORE = """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+while True:
+    message, node = ours.recvfrom(100)
+    say("read", message.hex())
+    if message[1] in (21, 35): ours.sendto(bytes([32, message[1], 0, 3, 0, 0, 0]), node)
+"""
 
 
 @pytest.mark.parametrize("answers_probe", [True, False])
@@ -24,20 +32,12 @@ def test_a_node_that_ignores_the_reset_is_served_and_has_its_old_ues_released(
 
 
 def test_a_node_with_two_associations_is_reset_as_one(run: Run, peer: Peer, port: int) -> None:
-    core = """
-ours = listening(kind=socket.SOCK_SEQPACKET)
-while True:
-    message, node = ours.recvfrom(100)
-    say("read", message.hex())
-    if message[1] in (21, 35): ours.sendto(bytes([32, message[1], 0, 3, 0, 0, 0]), node)
-"""
-    first, one, other = run(core, "--replay", "ngap"), peer.connect(port), peer.connect(port)
-    setup, joining = pdu(0, 21, (27, b"node")), pdu(0, 35, (27, b"node"))
-    for count, (link, message) in enumerate([(one, setup), (other, joining)], 1):
+    first, one, other = run(CORE, "--replay", "ngap"), peer.connect(port), peer.connect(port)
+    for count, (link, message) in enumerate([(one, SETUP), (other, JOINING)], 1):
         peer.send(link, message)
         peer.await_messages(count)
     first.stop()
-    second = run(core, "--replay", "ngap")
+    second = run(CORE, "--replay", "ngap")
 
     def answer(count: int, *expected: tuple[int, bytes]) -> None:
         peer.await_messages(count)
@@ -53,8 +53,22 @@ while True:
     for ue, link in (1, one), (2, other):
         peer.send(link, NGAP.opening(ue))
         reads = reads_through(second, NGAP.opening(ue))
-    assert [each for each in reads if each[1] != NGAP.initial] == [setup, joining]
+    assert [each for each in reads if each[1] != NGAP.initial] == [SETUP, JOINING]
     assert [each for each in reads if each[1] == NGAP.initial] == [NGAP.opening(1), NGAP.opening(2)]
+
+
+def test_an_association_joins_its_node_only_behind_the_reset(run: Run, peer: Peer, port: int) -> None:
+    first, one = run(CORE, "--replay", "ngap"), peer.connect(port)
+    peer.send(one, SETUP)
+    peer.await_messages(1)
+    first.stop()
+    peer.send(peer.connect(port), JOINING)
+    second = run(CORE, "--replay", "ngap")
+    assert peer.await_messages(2)[1] == NGAP.reset
+    peer.send(one, pdu(0, 48))
+    assert reads_through(second, pdu(0, 48)) == [SETUP, pdu(0, 48)]
+    peer.send(one, NGAP.acknowledgement)
+    assert peer.await_messages(3)[2] == pdu(1, 35)
 
 
 def test_a_message_about_a_ue_that_is_fed_back_after_a_reset_stays_listed(

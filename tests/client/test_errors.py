@@ -52,3 +52,8 @@ def test_a_commit_that_meets_a_full_queue_names_the_send(near, dialler, attach):
         dialler.client.commit([Message(idle, b"fits"), Message(full, b"does not")])
     assert (refusal.value.association, refusal.value.send, refusal.value.mistake) == (full, 1, None)
     application.client.finish(TIMEOUT_S)
+
+
+def test_an_event_of_a_later_type_is_a_plain_one():
+    event = hitless.events.from_native(hitless.native.Event(type=999, sequence=7))
+    assert (type(event), event.sequence) == (hitless.events.Event, 7)

@@ -1,0 +1,15 @@
+# What a library held back for the seal died with its process
+
+**Found by** the storms of the outside check (K7).
+
+**How it showed.** While a spool waited for a machine, a library kept its unconfirmed sends, and perhaps the last copies of SACKed messages. If the process ended meanwhile, they were in no list.
+
+**Cause.** [The wait for the seal](sends-in-doubt.md) kept them only in `client::LastCopies`.
+
+**Fix.** `client::ParkedCopies` parks each among the set-aside messages of the present lineage, and withdraws it when the application has it or it is left to a spool. If the instance goes first, the operator finds it with `hitless mailbox`. The names begin with `held-`, so that a withdrawal cannot take what `hitless exec` has set aside under the message's own name. It needs no new frame or fact, and so works with gateways of 3.0.0.
+
+**What failed, or was rejected.** To hand them in as a partial copy of the ended lineage would let the seal merge them with no operator. That needs a second kind of copy in the sealer, whose sends have no place in any log, and was not built.
+
+**Cost.** The operator, not the successor, gets them. They may repeat what the spool gives. If the lineage ends again while they are parked, they are in a spool of `NAME/aside`, which the operator must export and remove even if the library lives. A worker's or a twin's are listed while it still lives. The list takes 65,536.
+
+**Test.** `HeldForTheSeal.*`. The simulator leaves the spools of set-aside messages to its operator, and counts no parked item as a copy.

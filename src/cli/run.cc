@@ -26,6 +26,7 @@ absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals, host:
       std::filesystem::equivalent(config.run_dir, config.state_dir, not_there_yet) ? host::FileDescriptor()
                                                                                    : host::LockFolder(config.run_dir);
   if (!run_lock.ok()) return run_lock.status();
+  if (absl::Status status = host::AdoptRetainedReads(config); !status.ok()) return status;
 
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
   host::Daemon daemon(config, log);

@@ -6,6 +6,7 @@
 
 #include "host/daemon/block_note.h"
 #include "host/kernel/inspection.h"
+#include "host/retained/hand_in.h"
 #include "host/spool/disk_folder.h"
 #include "host/system/durable_file.h"
 #include "host/wal/wal_folder.h"
@@ -64,6 +65,21 @@ absl::Status CheckOwnership(const Config& config) {
                                                  : "Mend the file, or bring the networks up first";
   return absl::FailedPreconditionError(fmt::format("this machine is not node {}: it has neither {} nor {}. {}",
                                                    self.name, self.link->ToString(), self.management.ToString(), cure));
+}
+
+absl::Status AdoptRetainedReads(const Config& config) {
+  if (ReadOwner(config.state_dir) || !MayHoldMessages(config.state_dir)) return absl::OkStatus();
+  const std::filesystem::path own = ArchivePath(config.state_dir, config.pair);
+  std::vector<std::string> former = DiskFolder(config.state_dir).List().value_or(std::vector<std::string>());
+  std::erase_if(former, [&](const auto& name) { return !name.starts_with(kArchivePrefix) || name == own.filename(); });
+  if (former.empty()) return absl::OkStatus();
+  std::error_code error;
+  if (former.size() == 1) std::filesystem::rename(config.state_dir / former.front(), own, error);
+  if (former.size() == 1 && !error) return SyncFolder(config.state_dir);
+  return absl::FailedPreconditionError(
+      fmt::format("{} has retained reads in {}. Move the files that this pair has kept under a former name into {}, "
+                  "and those folders out of state_dir",
+                  config.state_dir.string(), fmt::join(former, " and "), own.string()));
 }
 
 absl::Status NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair, bool has_heard_mate) {

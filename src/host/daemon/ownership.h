@@ -9,6 +9,10 @@ namespace hitless::host {
 // It looks, and changes nothing.
 absl::Status CheckOwnership(const Config& config);
 
+// A WAL or spools without a note are those of this pair under a former name. So are the retained reads beside them,
+// which it moves to the present name's folder. Call it while state_dir is locked, before that folder is used.
+absl::Status AdoptRetainedReads(const Config& config);
+
 // Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out or the node serves,
 // so that a mistake in the first configuration is not written down.
 absl::Status NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair, bool has_heard_mate);

@@ -8,9 +8,11 @@
 // primary, by the courier of the spools, and removes each once both of the pair's disks have it.
 namespace hitless::host {
 
+inline constexpr char kArchivePrefix[] = "retained-";
+
 // A spare may serve several pairs from one `state_dir`.
 inline std::filesystem::path ArchivePath(const std::filesystem::path& state_dir, const std::string& pair) {
-  return state_dir / ("retained-" + pair);
+  return state_dir / (kArchivePrefix + pair);
 }
 
 struct ArchiveOffer {

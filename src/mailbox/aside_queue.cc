@@ -18,6 +18,11 @@ const Content* ContentOf(const Delivery* delivery) {
 
 uint64_t DigestOfName(std::string_view name) { return DigestOfSend({}, {}, 0, AsBytes(name)).value; }
 
+uint64_t TsnInName(const std::string& name) {
+  constexpr int kHexadecimal = 16;
+  return std::strtoull(name.substr(name.rfind('-') + 1).c_str(), nullptr, kHexadecimal);
+}
+
 }  // namespace
 
 std::optional<AsideItem> AsideQueue::ItemIn(const sctp::Send& send) {
@@ -66,9 +71,23 @@ std::optional<AsideItem> AsideQueue::ItemAt(DeliveryNumber number) const {
   return ItemIn(ContentOf<SendFailed>(service_.store.Find(mailbox_)->Find(number))->send);
 }
 
+// A copy may differ from its message in what the sidecar or the proxy has rewritten.
+bool AsideQueue::IsNamesake(const AsideItem& item) const {
+  const auto place = places_.find(DigestOfName(item.name));
+  if (place == places_.end() || place->second.parked_by != 0 || item.is_copy()) return false;
+  const std::optional<AsideItem> known = ItemAt(place->second.number);
+  return known && !known->is_copy() && known->payload != item.payload;
+}
+
 // The cursor passes each at once, so that any one can be removed by itself.
 bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by) {
   for (const AsideItem& item : items) {
+    if (IsNamesake(item) && parked_by == InstanceId{}) {
+      AsideItem renamed = item;
+      renamed.name = fmt::format("{:.100}+{:016x}", item.name, DigestOfSend({}, {}, 0, item.payload).value);
+      if (!Add({&renamed, 1}, most_bytes)) return false;
+      continue;
+    }
     const uint64_t digest = DigestOfName(item.name);
     const Mailbox* const mailbox = service_.store.Find(mailbox_);
     if (const auto place = places_.find(digest); place != places_.end()) {
@@ -214,6 +233,21 @@ std::optional<AsideQueue::Entry> AsideQueue::FindWaiting(DeliveryNumber number) 
   return DescribeWaiting(*mailbox, number);
 }
 
+std::optional<AsideQueue::Entry> AsideQueue::FindWaiting(DeliveryNumber listed_as, const std::string& name) const {
+  std::optional<Entry> entry = FindWaiting(listed_as);
+  const Mailbox* const mailbox = service_.store.Find(application_);
+  if (!mailbox || (entry && entry->item.name == name)) return entry;
+  const DeliveryNumber committed = mailbox->position().committed;
+  const uint64_t tsn = TsnInName(name);
+  for (const auto [number, delivery] :
+       mailbox->deliveries().From(committed.next(), committed + frame::kMaxUncommitted)) {
+    const auto* const received = ContentOf<Received>(&delivery);
+    if (!received || received->tsns.first.value != tsn) continue;
+    if (entry = DescribeWaiting(*mailbox, number); entry->item.name == name) return entry;
+  }
+  return std::nullopt;
+}
+
 std::optional<AsideQueue::Entry> AsideQueue::DescribeWaiting(const Mailbox& mailbox, DeliveryNumber number) const {
   const auto* const received = ContentOf<Received>(mailbox.Find(number));
   if (!received) return std::nullopt;
@@ -235,18 +269,26 @@ std::optional<AsideQueue::Entry> AsideQueue::DescribeWaiting(const Mailbox& mail
   return entry;
 }
 
-std::vector<AsideQueue::Entry> AsideQueue::ListWaiting(DeliveryNumber& after) const {
+std::vector<AsideQueue::Entry> AsideQueue::ListWaiting(Bookmark& bookmark) const {
   std::vector<Entry> page;
   const Mailbox* const mailbox = service_.store.Find(application_);
-  if (!mailbox) return page;
-  const Position& position = mailbox->position();
-  for (size_t looks = 0, bytes = 0; looks < kItemsOnPage && bytes < kBytesOnPage; ++looks) {
-    const DeliveryNumber next =
-        mailbox->aside().FirstFrom(after.next()).value_or(std::max(after, position.committed).next());
-    if (next > position.last) break;
-    std::optional<Entry> entry = DescribeWaiting(*mailbox, after = next);
+  const Position& position = service_.store.PositionOf(application_);
+  auto& [after, last, missed] = bookmark;
+  last = std::min(last, position.last);
+  auto next_missed = missed.begin();
+  for (size_t looks = 0, bytes = 0; mailbox && looks < kItemsOnPage && bytes < kBytesOnPage; ++looks) {
+    DeliveryNumber next;
+    if (next_missed != missed.end()) {
+      next = *next_missed++;
+    } else {
+      next = mailbox->aside().FirstFrom(after.next()).value_or(std::max(after, position.committed).next());
+      after = std::min(next, last);
+      if (next > last) break;
+    }
+    std::optional<Entry> entry = DescribeWaiting(*mailbox, next);
     if (entry) bytes += page.emplace_back(*std::move(entry)).item.payload.size();
   }
+  missed.erase(missed.begin(), next_missed);
   return page;
 }
 

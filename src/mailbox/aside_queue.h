@@ -4,6 +4,7 @@
 
 #include "base/removal.h"
 #include "mailbox/aside_item.h"
+#include "mailbox/bookmarks.h"
 #include "mailbox/service.h"
 
 namespace hitless::mailbox {
@@ -38,7 +39,8 @@ class AsideQueue {
 
   AsideQueue(const Service& service, std::string application);
 
-  // One whose name is there changes nothing, unless that is parked. Returns false if there is no room for all.
+  // One that is there changes nothing, unless that is parked. Another payload under a known name gets a longer name.
+  // Returns false if there is no room for all.
   bool Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by = {});
   void Remove(std::span<const std::string> names, Permit permit);
   // Puts it at the end of the application's mailbox, or of the send queue if it is unsent, on the association that has
@@ -49,12 +51,13 @@ class AsideQueue {
   bool Skip(Entry waiting, size_t most_bytes);
 
   Room RoomLeft(size_t most_bytes) const;
-  DeliveryNumber last_waiting() const { return service_.store.PositionOf(application_).last; }
   size_t size() const;  // without what the owner has parked
-  // Each of these gives a page, and moves `after` past it. It stays as it was at the end.
+  // Each of these gives a page, and moves its argument past it. That stays as it was at the end.
   std::vector<Entry> List(DeliveryNumber& after) const;
-  std::vector<Entry> ListWaiting(DeliveryNumber& after) const;    // in the application's mailbox
+  std::vector<Entry> ListWaiting(Bookmark& bookmark) const;       // in the application's mailbox
   std::optional<Entry> FindWaiting(DeliveryNumber number) const;  // as far as a commit can reach
+  // Its number may have changed since it was listed.
+  std::optional<Entry> FindWaiting(DeliveryNumber listed_as, const std::string& name) const;
 
  private:
   struct Place {
@@ -63,6 +66,7 @@ class AsideQueue {
   };
 
   std::optional<AsideItem> ItemAt(DeliveryNumber number) const;
+  bool IsNamesake(const AsideItem& item) const;
   void Enter(DeliveryNumber number, const sctp::Send& send);
   void Commit(const std::string& mailbox, DeliveryNumber through, Selection selection);
   std::optional<AssociationId> AssociationFor(const AsideItem& item, AssociationId successor) const;

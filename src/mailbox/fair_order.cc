@@ -43,7 +43,7 @@ bool MayHaveFlood(const Mailbox& mailbox, DeliveryNumber front, const sctp::Stor
 }  // namespace
 
 Instant FairOrder::Step(Instant now, const Service& service, const std::string& application,
-                        DeliveryNumber fixed_through) {
+                        DeliveryNumber fixed_through, Bookmarks& bookmarks) {
   const Mailbox& mailbox = *service.store.Find(application);
   const DeliveryNumber front = std::max(mailbox.position().offered, fixed_through), last = mailbox.position().last;
   MeasureReading(now, mailbox.position().committed);
@@ -61,7 +61,9 @@ Instant FairOrder::Step(Instant now, const Service& service, const std::string& 
   if (!service.recorder.AreAllCopiesWholeThrough(log_index_)) return now + kBetweenMoves;
 
   const size_t moved = overtakers_.size();
-  service.recorder.Record(Overtaken{application, placed_through_, std::exchange(overtakers_, {})});
+  const Overtaken move{application, placed_through_, std::exchange(overtakers_, {})};
+  service.recorder.Record(move);
+  bookmarks.Follow(move);
   latest_ = {};  // The numbers of a burst that has begun have changed.
   moves_at_ = now + kBetweenMoves + kRestPerDeliveryPassed * (seen_through_ - placed_through_);
   PlaceThrough(std::min(placed_through_ + 2 * moved, seen_through_));

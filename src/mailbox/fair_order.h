@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "mailbox/bookmarks.h"
 #include "mailbox/service.h"
 
 namespace hitless::mailbox {
@@ -21,7 +22,8 @@ namespace hitless::mailbox {
 class FairOrder {
  public:
   // Call it in every turn. Returns when the next step is due.
-  Instant Step(Instant now, const Service& service, const std::string& application, DeliveryNumber fixed_through);
+  Instant Step(Instant now, const Service& service, const std::string& application, DeliveryNumber fixed_through,
+               Bookmarks& bookmarks);
   // How far beyond what an application has been sent it may be offered more.
   uint64_t offers_ahead() const;
 

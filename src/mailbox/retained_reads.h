@@ -79,6 +79,7 @@ class RetainedReads {
   Bytes sole_files() const { return stored().sole_files; }
   void NoteSoleFiles(Bytes files);
 
+  uint64_t lineage() const { return service_.lineage.number(); }
   DeliveryNumber last() const { return service_.store.PositionOf(mailbox_).last; }
   // Each of these takes a page of the blocks up to `through`, and moves `after` past it. The list also has
   // the copies that were spared since, whose blocks it would have missed.

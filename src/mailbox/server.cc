@@ -60,6 +60,7 @@ struct Server::Term {
                     preloads, server.log_};
   std::map<std::string, MessageAge> ages;
   std::map<std::string, FairOrder> orders;
+  Bookmarks bookmarks{service.recorder.index()};
 };
 
 Server::Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
@@ -81,6 +82,8 @@ std::optional<std::string> Server::HandOver(Instant now, const std::string& appl
 AsideQueue* Server::AsideOf(const std::string& application) const {
   return serving_ ? serving_->aside.AsideOf(application) : nullptr;
 }
+
+Bookmarks& Server::bookmarks() const { return serving_->bookmarks; }
 
 size_t Server::most_aside_bytes() const { return AsideDesk::MostAsideBytes(config_); }
 
@@ -392,9 +395,8 @@ std::optional<Refusal> Server::OnSetAside(const Connection& connection, const fr
 std::optional<std::string> Server::Skip(const std::string& application, DeliveryNumber number, const std::string& name,
                                         int64_t time) {
   AsideQueue* const queue = AsideOf(application);
-  std::optional<AsideQueue::Entry> waiting = queue ? queue->FindWaiting(number) : std::nullopt;
-  if (!waiting || waiting->item.name != name)
-    return fmt::format("{} no longer waits, or not among the oldest {}", name, frame::kMaxUncommitted);
+  std::optional<AsideQueue::Entry> waiting = queue ? queue->FindWaiting(number, name) : std::nullopt;
+  if (!waiting) return fmt::format("{} no longer waits, or not among the oldest {}", name, frame::kMaxUncommitted);
   waiting->item.time = time;
   if (!SetAside(application, {&waiting->item, 1})) return "too many messages are set aside already";
   serving_->seats.Regroup(application, serving_->service.store.PositionOf(application).workers(), Ending::kAsked);
@@ -560,7 +562,8 @@ Instant Server::KeepOrdersFair(Instant now) {
   Instant deadline = kNever;
   for (const auto& [name, mailbox] : serving_->service.store.mailboxes()) {
     const DeliveryNumber fixed_through = serving_->ownerships.MaybeOfferedThrough(name);
-    deadline = std::min(deadline, serving_->orders[name].Step(now, serving_->service, name, fixed_through));
+    deadline = std::min(deadline,
+                        serving_->orders[name].Step(now, serving_->service, name, fixed_through, serving_->bookmarks));
   }
   return deadline;
 }

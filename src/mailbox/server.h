@@ -43,6 +43,7 @@ class Server {
   std::optional<std::string> HandOver(Instant now, const std::string& application);
   // Null unless this node serves. The next two need one.
   AsideQueue* AsideOf(const std::string& application) const;
+  Bookmarks& bookmarks() const;  // only while this node serves
   size_t most_aside_bytes() const;
   bool SetAside(const std::string& application, std::span<const AsideItem> items, InstanceId parked_by = {});
   RetainedReads* RetainedOf(const std::string& application);  // null unless this node serves

@@ -15,15 +15,15 @@ class MailboxCommands : public Site {
   // Returns the name of a message that is set aside, and whose association has ended.
   std::string Orphan(AssociationId association) {
     a().replica->Arrive(association, "request");
-    DeliveryNumber after;
-    const AsideQueue::Entry entry = queue().ListWaiting(after).at(0);
+    Bookmark bookmark;
+    const AsideQueue::Entry entry = queue().ListWaiting(bookmark).at(0);
     EXPECT_EQ(a().server.Skip("app", entry.number, entry.item.name, 0), std::nullopt);
     a().replica->Close(association);
     return entry.item.name;
   }
   std::pair<int, int> PortsOfWhatWaits() {
-    DeliveryNumber after;
-    const AsideItem item = queue().ListWaiting(after).at(0).item;
+    Bookmark bookmark;
+    const AsideItem item = queue().ListWaiting(bookmark).at(0).item;
     return {item.peer_port, item.local_port};
   }
 };
@@ -78,13 +78,24 @@ TEST_F(MailboxCommands, UnsentMessagesGoToThePeerAndKeepNamesOfTheirOwn) {
   EXPECT_THAT(owner.Drain(), ElementsAre(::testing::HasSubstr("x"), ::testing::StartsWith("down")));
 }
 
+TEST_F(MailboxCommands, AnotherMessageUnderAKnownNameIsKeptTooAndOnlyOnce) {
+  for (const uint8_t letter : {'a', 'b', 'a', 'b'}) {
+    const AsideItem item{.name = "name", .payload = {letter}};
+    ASSERT_TRUE(a().server.SetAside("app", {&item, 1}));
+  }
+  DeliveryNumber after;
+  const std::vector<AsideQueue::Entry> listed = queue().List(after);
+  ASSERT_EQ(listed.size(), 2);
+  EXPECT_EQ(listed[1].item.payload, Bytes{'b'});
+}
+
 TEST_F(MailboxCommands, EveryWaitingMessageIsListedHoweverManyThereAre) {
   constexpr size_t kMessages = frame::kMaxUncommitted + 10;
   const AssociationId association = Link(5000, 2905);
   for (size_t count = 0; count < kMessages; ++count) a().replica->Arrive(association, "m");
   size_t listed = 0;
-  DeliveryNumber after;
-  while (const size_t more = queue().ListWaiting(after).size()) listed += more;
+  Bookmark bookmark;
+  while (const size_t more = queue().ListWaiting(bookmark).size()) listed += more;
   EXPECT_EQ(listed, kMessages);
 }
 

@@ -17,8 +17,8 @@ class SettingAside : public Site {
     return TextsOf(gateway.server.AsideOf("app")->List(after));
   }
   std::vector<AsideQueue::Entry> Waiting() {
-    DeliveryNumber after;
-    return a().server.AsideOf("app")->ListWaiting(after);
+    Bookmark bookmark;
+    return a().server.AsideOf("app")->ListWaiting(bookmark);
   }
   static AsideItem Named(const std::string& name) { return {.name = name, .payload = {name.begin(), name.end()}}; }
   static uint64_t Ask(Application& application, const AsideChange& change) {

@@ -54,8 +54,8 @@ TEST_F(Blame, SkipsSetNothingElseAside) {
   StartOwner({.auto_commit = false});
   for (int count = 0; count < 3; ++count) {
     Hold();
-    DeliveryNumber after;
-    const AsideQueue::Entry last = a().server.AsideOf("app")->ListWaiting(after).back();
+    Bookmark bookmark;
+    const AsideQueue::Entry last = a().server.AsideOf("app")->ListWaiting(bookmark).back();
     ASSERT_EQ(a().server.Skip("app", last.number, last.item.name, 0), std::nullopt);
   }
   EXPECT_THAT(SetAside(), ElementsAre("1", "2", "3"));

@@ -327,8 +327,8 @@ TEST_F(ReplacedOwner, ThatIsDeposedWhileAwakeHasEndedThoughItStaysConnected) {
   const AssociationId id = a().replica->Open("app");
   a().replica->Arrive(id, "skipped");
   Run();
-  DeliveryNumber after;
-  const AsideQueue::Entry waiting = a().server.AsideOf("app")->ListWaiting(after).at(0);
+  Bookmark bookmark;
+  const AsideQueue::Entry waiting = a().server.AsideOf("app")->ListWaiting(bookmark).at(0);
   ASSERT_EQ(a().server.Skip("app", waiting.number, waiting.item.name, 0), std::nullopt);
   Run(500ms);
   EXPECT_TRUE(MayBePaused(a()));

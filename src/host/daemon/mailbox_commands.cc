@@ -21,13 +21,15 @@ class MailboxCommands {
 
   explicit MailboxCommands(Daemon& daemon) : daemon_(daemon) {}
 
-  // Every body has "application". This one has {"after": NUMBER, "waiting": BOOLEAN}.
+  // Every body has "application". This one has {"after": NUMBER, "waiting": BOOLEAN}, where the number is zero or
+  // that of the last reply. The waiting messages end once that number is not below the reply's "last_waiting".
   AdminReply List(const Body& body) {
     struct Page {
       mailbox::DeliveryNumber after;
       mailbox::DeliveryNumber last_waiting;
       AsideQueue::Room room;
       std::vector<AsideQueue::Entry> entries;
+      bool has_lost_its_place = false;
     };
     const auto page = daemon_.OnLoop([&daemon = daemon_, application = body.at("application").get<std::string>(),
                                       after = body.at("after").get<uint64_t>(),
@@ -35,13 +37,23 @@ class MailboxCommands {
       const mailbox::Server& server = daemon.gateway().node().server();
       const AsideQueue* const queue = server.AsideOf(application);
       if (!queue) return std::nullopt;
-      Page next{{after}, queue->last_waiting(), queue->RoomLeft(server.most_aside_bytes())};
-      next.entries = waiting ? queue->ListWaiting(next.after) : queue->List(next.after);
+      Page next{{after}, {}, queue->RoomLeft(server.most_aside_bytes())};
+      if (!waiting) {
+        next.entries = queue->List(next.after);
+        return next;
+      }
+      auto bookmark = after == 0 ? mailbox::Bookmark() : server.bookmarks().Take(application, after);
+      if (!bookmark) return Page{.has_lost_its_place = true};
+      next.entries = queue->ListWaiting(*bookmark);
+      if (bookmark->is_at_end()) return next;
+      next.after = {server.bookmarks().Keep(application, *std::move(bookmark))};
+      next.last_waiting = {UINT64_MAX};
       return next;
     });
     if (!page) return AdminReply::Error(409, "the gateway's loop does not respond");
     if (!*page) return NotServed();
-    const auto& [after, last_waiting, room, entries] = **page;
+    const auto& [after, last_waiting, room, entries, has_lost_its_place] = **page;
+    if (has_lost_its_place) return AdminReply::Error(409, "the listing has lost its place in the mailbox; try again");
     Body reply = {{"after", after.value},
                   {"last_waiting", last_waiting.value},
                   {"room", {room.items, room.bytes}},
@@ -194,6 +206,7 @@ class MailboxCommands {
     bool may_have_ended = false;  // that run
     bool has_paused_reader = false;
     bool has_table_left = false;
+    uint64_t lineage = 0;
   };
 
   static Blocks BlocksIn(const Body& body) {
@@ -206,7 +219,8 @@ class MailboxCommands {
             reads.RunAtWork(),
             reads.may_have_ended(),
             !reads.PausedOwners().empty(),
-            reads.TableLeftBehind() != nullptr};
+            reads.TableLeftBehind() != nullptr,
+            reads.lineage()};
   }
   static Body BodyOf(Blocks rest) {
     return {{"after", rest.after.value},
@@ -216,6 +230,7 @@ class MailboxCommands {
             {"may_have_ended", rest.may_have_ended},
             {"has_paused_reader", rest.has_paused_reader},
             {"has_table_left", rest.has_table_left},
+            {"lineage", rest.lineage},
             {"blocks", Body::array()}};
   }
   static AdminReply NotServed() { return AdminReply::Error(409, "this node is not the primary"); }

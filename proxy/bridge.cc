@@ -303,6 +303,9 @@ Bridge::Flow Bridge::OnReturned(const Leg& leg, client::SendFailed& failed) {
   if (&leg == &peer_) return List(message, NameOfSend(failed), Reason::kUnsent);
 
   const bool is_unsent = failed.outcome == client::SendOutcome::kNeverSent;
+  // The operator has fed it to this leg. It has no label, and so no TSN.
+  if (failed.context == mailbox::kFedBackContext)
+    return List(message, NameOfSend(failed), is_unsent ? Reason::kUnread : Reason::kInDoubt);
   if (owed_.contains(tsn)) {
     if (!is_unsent) return Flow::kOwed;
     Owed::Item item = owed_.Take(tsn);

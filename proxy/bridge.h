@@ -39,18 +39,7 @@ class Bridge final : private Succession::Ends {
     Succession::Shared& successions;
   };
 
-  // How its entry in the table begins.
-  struct Heading {
-    Caller caller;
-    uint16_t source_port = 0;
-    uint64_t tags = 0;
-    uint16_t peer_streams = 0;
-    Association peer = 0;
-
-    static void Fields(auto& self, auto&& visit) {
-      visit(self.caller, self.source_port, self.tags, self.peer_streams, self.peer);
-    }
-  };
+  struct Heading;
 
   Bridge(Shared& shared, const client::Up& peer, const Caller& caller, uint16_t source_port);
   explicit Bridge(Shared& shared)  // to be loaded
@@ -221,6 +210,20 @@ class Bridge final : private Succession::Ends {
   std::optional<client::Ticket> last_sends_in_;  // before an abort: the first commit from that ticket on
   std::optional<uint64_t> owed_from_ = 0;        // the TSN from which some may not be on the present leg
   Instant wake_at_ = kNever;
+};
+
+// How a bridge's entry in the table begins.
+struct Bridge::Heading {
+  Caller caller;
+  uint16_t source_port = 0;
+  uint64_t tags = 0;
+  uint16_t peer_streams = 0;
+  Leg peer;
+  Leg backend;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.caller, self.source_port, self.tags, self.peer_streams, self.peer, self.backend);
+  }
 };
 
 }  // namespace hitless::proxy

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "mailbox/aside_item.h"
 #include "proxy/batch.h"
 
 // How a pool's table is read. An application may have had its mailbox before. Those entries are left as they are, and
@@ -24,9 +23,5 @@ void ForEach(const client::Entries& table, Kind kind, const auto& key_of, const 
     if (Value value; DecodeFields(*entry.value, value) && HasKey(entry, kind, key_of(value))) take(std::move(value));
   }
 }
-
-// The messages that only the table of a lost lineage has: open requests, and those that waited for a backend, a peer or
-// the list. The table of any other application has none.
-std::vector<mailbox::AsideItem> MessagesIn(const client::Entries& table, uint64_t lineage);
 
 }  // namespace hitless::proxy

@@ -36,26 +36,31 @@ absl::StatusOr<Item> Completed(Item item, const Line& line, std::string_view pay
   return absl::InvalidArgumentError("its name, address or payload is too long, or empty");
 }
 
-absl::StatusOr<Item> SetAsideItemOn(const Line& line) {
-  const auto name = line.at("reason").get<std::string>();
+absl::StatusOr<Item::Reason> ReasonNamed(const std::string& name) {
   const auto reason = std::ranges::find(kReasonNames, name == "deadly" ? "suspect" : name);  // as 2.0.1 exported it
   if (reason == kReasonNames.end()) return absl::InvalidArgumentError("its reason is unknown");
+  return static_cast<Item::Reason>(reason - kReasonNames.begin());
+}
+
+absl::StatusOr<Item> SetAsideItemOn(const Line& line) {
+  const absl::StatusOr<Item::Reason> reason = ReasonNamed(line.at("reason"));
+  if (!reason.ok()) return reason.status();
   const auto hex = line.at("payload").get<std::string>();
   if (hex.size() % 2 != 0 || !std::ranges::all_of(hex, absl::ascii_isxdigit))
     return absl::InvalidArgumentError("its payload is not a whole number of bytes in hexadecimal");
-  return Completed({.reason = static_cast<Item::Reason>(reason - kReasonNames.begin()),
-                    .time = line.at("time"),
-                    .peer_address = line.at("peer_address")},
-                   line, absl::HexStringToBytes(hex));
+  return Completed({.reason = *reason, .time = line.at("time"), .peer_address = line.at("peer_address")}, line,
+                   absl::HexStringToBytes(hex));
 }
 
 absl::StatusOr<Item> SpooledItemOn(const Line& line) {
   std::string payload;
   if (!absl::Base64Unescape(line.at("payload").get<std::string>(), &payload))
     return absl::InvalidArgumentError("its payload is not in base64");
-  return Completed({.reason = line.at("type") == "send" ? Item::Reason::kUnsent : Item::Reason::kStateLost,
-                    .peer_address = line.at("peer").is_null() ? "" : line.at("peer").get<std::string>()},
-                   line, payload);
+  const auto reason = ReasonNamed(line.value("reason", line.at("type") == "send" ? "unsent" : "state_lost"));
+  if (!reason.ok()) return reason.status();
+  return Completed(
+      {.reason = *reason, .peer_address = line.at("peer").is_null() ? "" : line.at("peer").get<std::string>()}, line,
+      payload);
 }
 
 // Takes the lines of any number of exports. The operator may have picked some lines of one, but if it has all of them

@@ -36,8 +36,8 @@ void OneList::AddBlock(ByteView encoded, uint32_t run_at_work) {
   }
   for (size_t index = 0; index < block.messages.size(); ++index) {
     if (block.notes && index < block.notes->readers.size()) {
-      // Whether a proxy's copy is in doubt shows only in later blocks.
-      const Item item = block.ItemAt(index);
+      // Whether a proxy's copy is in doubt may show only in later blocks.
+      const Item item = block.ItemAt(index, lineage_);
       if (IsChosen(item) && !set_aside_names_.contains(item.name))
         Keep(item, {block.notes->readers[index], block.messages[index].tsn, block.notes->is_spared});
     } else if (choice_.all_copies || !choice_.names.empty() || (block.notes && block.notes->LacksReceipt(index)))
@@ -112,7 +112,8 @@ absl::Status OneList::EachKept(bool that_is_spared, const std::function<void(con
     Decoder{record}(origin, item);
     if (origin.is_spared != that_is_spared) continue;
     const std::optional<uint64_t> reader = origin.reader;
-    const bool is_lost = reader && lost_readers_.contains(*reader) && !never_sent_.contains({*reader, origin.tsn});
+    const bool is_lost = reader && (item.reason == Item::Reason::kNoReceipt ||
+                                    (lost_readers_.contains(*reader) && !never_sent_.contains({*reader, origin.tsn})));
     if (is_lost || doubted_later_.contains(item.name)) item.reason = Item::Reason::kNoReceipt;
     const bool is_wanted = is_lost || choice_.all_copies || !choice_.names.empty();
     if (!reader || (is_wanted && Remember(item.name).second)) take(item);

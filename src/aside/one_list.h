@@ -29,6 +29,7 @@ class OneList {
 
   // These come first, since their reasons say more than a copy's.
   void AddSetAside(Item item);
+  void SetLineage(uint64_t lineage) { lineage_ = lineage; }  // the present one, ahead of the blocks
   // Each run's blocks come in order, though some may come again.
   void AddBlock(ByteView encoded, uint32_t run_at_work);
 
@@ -65,6 +66,7 @@ class OneList {
 
   std::string application_;
   Choice choice_;
+  std::optional<uint64_t> lineage_;
   std::vector<Item> set_aside_;
   absl::flat_hash_set<std::string> set_aside_names_;
   std::map<uint32_t, Run> runs_;

@@ -138,13 +138,26 @@ Outcome ExportOneList(const host::Config& config, const Pair& pair, const Remote
   for (RemoteMailbox::Entry& entry : *set_aside) list.AddSetAside(std::move(entry.item));
   absl::Status status = GatherRetained(config, pair, options.application, list);
   const std::optional<std::string> missing = list.MissingName();
-  if (options.names.empty() || missing) status.Update(CheckThatNoneIsSpooled(pair, options.application));
+  if (options.names.empty() || missing)
+    status.Update(CheckThatNoneIsSpooled(pair, options.application, /*with_copies=*/true));
   if (options.names.empty() || missing) status.Update(listed);
   if (missing && status.ok())
     return absl::NotFoundError(fmt::format("No message named {} is set aside or retained.", *missing));
   status.Update(list.Print(time(nullptr), status.ok(), [](const std::string& line) { std::puts(line.c_str()); }));
   if (!SaveExport(stdout, "-")) status.Update(absl::DataLossError("Cannot write the export."));
   return status.ok() ? Outcome(Exit::kDone) : status;
+}
+
+// Likewise, without the copies.
+Outcome ShowSetAside(const Pair& pair, const RemoteMailbox& mailbox, const std::string& verb,
+                     const MailboxOptions& options) {
+  absl::Status is_whole = CheckThatNoneIsSpooled(pair, options.application, /*with_copies=*/false);
+  if (verb == "export") is_whole.Update(AwaitPoolsListing(pair, options.application));
+  const auto entries = mailbox.Read(/*waiting=*/false, options.names);
+  if (!is_whole.ok() && (entries.ok() ? entries->empty() : absl::IsNotFound(entries.status()))) return is_whole;
+  if (!entries.ok()) return entries.status();
+  const Outcome shown = verb == "list" ? PrintMessages(*entries, /*waiting=*/false) : ExportMessages(*entries);
+  return !shown.ok() || is_whole.ok() || !options.names.empty() ? shown : is_whole;
 }
 
 // Requests of which none may take effect if an earlier one has met an objection.
@@ -285,12 +298,13 @@ Outcome Mailbox(const host::Config& config, const std::string& verb, const Mailb
   if (verb == "import") return ImportMessages(*mailbox);
   if (verb == "export" && !options.waiting && !options.set_aside) return ExportOneList(config, pair, *mailbox, options);
   if (verb == "export" && options.waiting && options.names.empty()) return ExportBacklog(*mailbox);
+  if (only_reads && !options.waiting) return ShowSetAside(pair, *mailbox, verb, options);
   if (options.retained) return DropRetained(pair, options.application);
   if (verb == "feed" && !options.force) AwaitEndOfReaders(pair, options.application);
   const auto entries = mailbox->Read(options.waiting || verb == "skip", options.names);
   if (!entries.ok()) return entries.status();
   if (!only_reads) return ChangeMessages(*mailbox, verb, *entries, options);
-  return verb == "list" ? PrintMessages(*entries, options.waiting) : ExportMessages(*entries);
+  return verb == "list" ? PrintMessages(*entries, /*waiting=*/true) : ExportMessages(*entries);
 }
 
 }  // namespace hitless::cli

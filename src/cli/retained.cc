@@ -8,6 +8,7 @@
 #include "aside/open_read.h"
 #include "host/retained/archive_calls.h"
 #include "host/system/clock.h"
+#include "mailbox/retained_reads.h"
 
 namespace hitless::cli {
 namespace {
@@ -63,6 +64,7 @@ class RetainedGatherer {
   // Blocks that have left the state before a page was made are in files by then.
   void TakePage(const Json& page) {
     if (!moved_) run_at_work_ = page.at("run_at_work");
+    if (page.contains("lineage")) list_.SetLineage(page.at("lineage"));
     const uint64_t moved = page.value("moved", uint64_t{0});
     if (std::exchange(moved_, moved) != moved) TakeNewFiles();
     for (const Json& each : page.at("blocks")) {
@@ -154,12 +156,17 @@ absl::Status GatherRetained(const host::Config& config, const Pair& pair, const 
   return status;
 }
 
-absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& application) {
+absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& application, bool with_copies) {
   const Json& status = *(*pair.Primary())->status;
+  // An application reads its own spool. A pool's is the operator's, like its list.
+  const auto is_named = [&](const Json& pool) { return pool.at("name") == application; };
+  const bool is_pool = std::ranges::any_of(status.value("pools", Json::array()), is_named);
   std::vector<std::string> ids;
   for (const Json& spool : status.value("spools", Json::array())) {
     const auto owner = spool.at("application").get<std::string>();
-    if (owner.starts_with(application + "/")) ids.push_back(spool.at("id"));
+    const bool is_wanted = with_copies || !mailbox::RetainedReads::IsMailboxOfOne(owner);
+    if (is_wanted && (owner.starts_with(application + "/") || (is_pool && owner == application)))
+      ids.push_back(spool.at("id"));
   }
   if (!ids.empty()) {
     return absl::FailedPreconditionError(

@@ -11,7 +11,7 @@ namespace hitless::cli {
 absl::Status GatherRetained(const host::Config& config, const Pair& pair, const std::string& application,
                             aside::OneList& list);
 // Fails if an ended lineage's part of the list is in spools, or may be.
-absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& application);
+absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& application, bool with_copies);
 // Fails if a pool of that name holds messages for which the list has no room. Call it before the list is read.
 absl::Status AwaitPoolsListing(const Pair& pair, const std::string& application);
 // Gives the primary time to notice the end of a program that has just been killed.

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "cli/pair.h"
-#include "cli/spool_export.h"
+#include "cli/spool_decoder.h"
 #include "cli/spool_filter.h"
 #include "cli/spool_joining.h"
 #include "cli/spool_removal.h"
@@ -45,16 +45,14 @@ absl::StatusOr<std::vector<spool::SpoolId>> FindSpools(spool::Folder& folder, co
   return ids;
 }
 
-// Only the running gateway knows of these.
-Json SpoolsInMemory(const host::Config& config) {
-  Json spools = Json::array();
-  if (config.away) return spools;
+// Only the running gateway knows which spools are late, and has those that are not on the disk.
+Json SpoolsOfGateway(const host::Config& config) {
+  if (config.away) return Json::array();
   const Json status = ParseReply(host::AdminClient::Local(config).Query("/status")).value_or(Json::object());
-  for (const Json& spool : status.value("spools", Json::array())) {
-    if (spool.at("state") != "on-disk") spools.push_back(spool);
-  }
-  return spools;
+  return status.value("spools", Json::array());
 }
+
+bool IsInMemory(const Json& spool) { return spool.at("state") != "on-disk"; }
 
 // No cursor passes these, since the rest of their message may be yet to come.
 void ExportFragments(const mailbox::SpoolBlock& block, const SpoolFilter& filter, SpoolJoining& joining,
@@ -154,11 +152,17 @@ Outcome SpoolList(const host::Config& config, Format format) {
     if (!index.is_empty() && !index.is_spent())
       spools.push_back(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
   }
-  for (const Json& spool : SpoolsInMemory(config)) spools.push_back(spool);
+  for (const Json& known : SpoolsOfGateway(config)) {
+    for (Json& spool : spools) {
+      if (spool.at("id") == known.at("id")) spool["late"] = known.value("late", false);
+    }
+    if (IsInMemory(known)) spools.push_back(known);
+  }
 
   Table table = {{"ID", "APPLICATION", "LINEAGE", "EPOCH", "MESSAGES", "SENDS", "SIZE", "STATE", "CONTENTS"}};
   for (const Json& spool : spools) {
-    const char* const sound = spool.at("exact")                   ? "exact"
+    const char* const sound = spool.value("late", false)          ? "LATE"
+                              : spool.at("exact")                 ? "exact"
                               : spool.value("provisional", false) ? "provisional"
                                                                   : "at least once";
     table.push_back({Text(spool.at("id")), Text(spool.at("application")), Text(spool.at("lineage")),
@@ -178,7 +182,9 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   if (absl::Status own = CheckPairOfFolder(config); !own.ok()) return own;
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   std::set<std::string> in_memory;
-  for (const Json& spool : SpoolsInMemory(config)) in_memory.insert(Text(spool.at("id")) + ".spool");
+  for (const Json& spool : SpoolsOfGateway(config)) {
+    if (IsInMemory(spool)) in_memory.insert(Text(spool.at("id")) + ".spool");
+  }
   const auto spools = OldestFirst(config, folder, options.ids, in_memory);
   if (!spools.ok()) return spools.status();
   const auto on_disk = OldestFirst(config, folder, {});
@@ -201,10 +207,16 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
     if ((index.is_empty() && !index.is_leftover()) || index.is_for_joining()) continue;
     const spool::SpoolId id = index.label.id;
     const SpoolFilter filter = filters.For(index);
-    const auto give_items = [&](SpoolExporter& to) -> absl::StatusOr<bool> {
+    const bool is_pools = std::ranges::count(config.pools, index.label.application, &proxy::PoolSettings::name) > 0;
+    const auto give_items = [&](SpoolExporter& out) {
+      SpoolDecoder decoder(out, {index.label.lineage.number(), is_pools, filter.is_of_older_copy()});
+      SpoolExporter& to = options.format == "pcap" ? out : decoder;
       SpoolJoining joining(folder, *on_disk, index.label);
-      return in_memory.contains(spool::FileName(id)) ? ExportFromGateway(config, index, filter, joining, to)
-                                                     : ExportSpool(folder, index, filter, joining, to);
+      absl::StatusOr<bool> is_sound = in_memory.contains(spool::FileName(id))
+                                          ? ExportFromGateway(config, index, filter, joining, to)
+                                          : ExportSpool(folder, index, filter, joining, to);
+      decoder.End();
+      return is_sound;
     };
     ExportCounter counter;
     if (const absl::StatusOr<bool> counted = give_items(counter); !counted.ok()) return counted.status();

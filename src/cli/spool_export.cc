@@ -10,7 +10,6 @@
 #include "mailbox/aside_queue.h"
 #include "mailbox/retained_block.h"
 #include "mailbox/retained_reads.h"
-#include "proxy/table.h"
 #include "spool/shelf.h"
 #include "wire/data.h"
 #include "wire/ip.h"
@@ -47,14 +46,12 @@ class JsonLines final : public SpoolExporter {
   void SetMayBeStale(bool may_be_stale) override { may_be_stale_ = may_be_stale; }
 
   void End() override {
-    for (const auto& [context, block] : std::exchange(retained_blocks_, {}))
+    for (const auto& [place, block] : std::exchange(retained_blocks_, {}))
       std::ranges::move(mailbox::ItemsInBlock(block.view()), std::back_inserter(items_));
-    table_.Compact();
-    std::ranges::move(proxy::MessagesIn(std::exchange(table_, {}), lineage_.number()), std::back_inserter(items_));
     aside::Place place{0, items_.size()};
     for (const aside::Item& item : std::exchange(items_, {})) {
       ++place.line;
-      Write(Json::parse(aside::Export(item, place)));
+      WriteFlagged(Json::parse(aside::Export(item, place)), /*maybe_seen=*/false);
     }
   }
 
@@ -66,7 +63,19 @@ class JsonLines final : public SpoolExporter {
   }
 
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
-    Write({{"type", "message"}, {"name", NameOf(association, spooled.tsns.first)}}, association, spooled.message);
+    Write({{"type", "message"}, {"name", NameOf(association, spooled.tsns.first)}}, association, spooled.message,
+          /*maybe_seen=*/spooled.offered);
+  }
+
+  void AddDecoded(const proxy::Spooled::Message& message) override {
+    const aside::Item& item = message.item;
+    sctp::AssociationInfo caller{.id = {message.peer}, .peer_port = item.peer_port, .local_port = item.local_port};
+    if (const std::optional<IpAddress> address = IpAddress::Parse(item.peer_address))
+      caller.peer_addresses = {*address};
+    const bool is_send = item.reason == aside::Item::Reason::kUnsent;
+    Write({{"type", is_send ? "send" : "message"}, {"name", item.name}, {"reason", aside::NameOf(item.reason)}}, caller,
+          {Payload(item.payload), item.payload_protocol, item.stream, item.unordered},
+          /*maybe_seen=*/is_send || item.was_read());
   }
 
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) override {
@@ -75,26 +84,29 @@ class JsonLines final : public SpoolExporter {
            {"name", NameOf(association, fragment.tsn)},
            {"first", chunk.beginning},
            {"last", chunk.ending}},
-          association, {chunk.payload, chunk.payload_protocol, chunk.stream, chunk.unordered});
+          association, {chunk.payload, chunk.payload_protocol, chunk.stream, chunk.unordered}, /*maybe_seen=*/false);
   }
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
     if (is_retained_) {
-      retained_blocks_.emplace(send.context, send.message.payload);
+      const Payload block = send.message.payload.Flat();
+      const std::optional<mailbox::BlockNotes> notes = mailbox::RetainedBlock(block.view()).notes;
+      retained_blocks_.emplace(std::pair(!notes || !notes->is_spared, send.context), block);
       return;
     }
     if (const auto item = is_set_aside_ ? mailbox::AsideQueue::ItemIn(send) : std::nullopt) {
       return items_.push_back(*item);
     }
     const std::string name = fmt::format("unsent-{:016x}", mailbox::DigestOfSend(association.id, send).value);
-    Write({{"type", "send"}, {"name", name}, {"context", send.context}}, association, send.message);
+    // The peer may have had it, and an instance that has outlived the lineage has had it back.
+    Write({{"type", "send"}, {"name", name}, {"context", send.context}}, association, send.message,
+          /*maybe_seen=*/true);
   }
 
  private:
   void AddEntries(ByteView packed) {
     while (const std::optional<mailbox::TableEntry> entry = mailbox::TakeEntry(packed)) {
       if (!entry->value) continue;  // It only takes an entry out of an earlier spool.
-      if (entry->association == AssociationId{}) table_.Put(0, entry->key, *entry->value);
       Write({{"type", "entry"},
              {"association", entry->association.value},
              {"key", Base64(entry->key)},
@@ -115,13 +127,17 @@ class JsonLines final : public SpoolExporter {
     return line;
   }
 
-  void Write(Json line, const sctp::AssociationInfo& association, const sctp::Message& message) {
+  void Write(Json line, const sctp::AssociationInfo& association, const sctp::Message& message, bool maybe_seen) {
     line = Describe(std::move(line), association);
     line.update({{"stream", message.stream},
                  {"unordered", message.unordered},
                  {"payload_protocol", message.payload_protocol},
                  {"payload", Base64(message.payload.view())}});
-    if (may_be_stale_) line["maybe_seen"] = true;
+    WriteFlagged(std::move(line), maybe_seen);
+  }
+
+  void WriteFlagged(Json line, bool maybe_seen) {
+    if (maybe_seen || may_be_stale_) line["maybe_seen"] = true;
     Write(line);
   }
 
@@ -134,9 +150,9 @@ class JsonLines final : public SpoolExporter {
   bool is_set_aside_ = false;
   bool is_retained_ = false;
   bool may_be_stale_ = false;
-  // A spool has them in the order of their runs' numbers, which are random. Their contexts count up.
-  std::multimap<uint64_t, Payload> retained_blocks_;
-  client::Entries table_;           // A pool's has messages.
+  // A spool has them in the order of their runs' numbers, which are random. Their contexts count up, but
+  // the spared copies are older than any others.
+  std::multimap<std::pair<bool, uint64_t>, Payload> retained_blocks_;
   std::vector<aside::Item> items_;  // Their lines need the total.
 };
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "host/config/config.h"
+#include "proxy/spooled.h"
 #include "spool/file.h"
 
 namespace hitless::cli {
@@ -19,6 +20,7 @@ class SpoolExporter {
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const sctp::Send& send) = 0;
+  virtual void AddDecoded(const proxy::Spooled::Message&) {}  // see SpoolDecoder
 };
 
 // Writes nothing.
@@ -29,6 +31,9 @@ class ExportCounter final : public SpoolExporter {
   void Add(const sctp::AssociationInfo&, const mailbox::SpooledMessage&) override { ++count_.messages; }
   void Add(const sctp::AssociationInfo&, const mailbox::SpooledFragment&) override {}
   void Add(const sctp::AssociationInfo&, const sctp::Send&) override { ++count_.sends; }
+  void AddDecoded(const proxy::Spooled::Message& message) override {
+    ++(message.item.reason == mailbox::AsideItem::Reason::kUnsent ? count_.sends : count_.messages);
+  }
   mailbox::SpoolCount count() const { return count_; }
 
  private:

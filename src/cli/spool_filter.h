@@ -25,6 +25,7 @@ class SpoolFilter {
   // Of a block without fragments.
   bool LeavesOut(const mailbox::SpoolBlock& block, size_t item) const;
   bool LeavesOutFragments(const mailbox::SpoolBlock& block) const;
+  bool is_of_older_copy() const { return last_state_.has_value(); }
 
  private:
   spool::ReleaseFilter released_;

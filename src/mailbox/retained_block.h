@@ -91,19 +91,21 @@ struct RetainedBlock {
     if (!DecodeFields(rest, notes.emplace()) || notes->mark != BlockNotes::kMark) notes.reset();
   }
 
-  AsideItem ItemAt(size_t index) const {
+  // A lineage's end aborts all of a proxy's legs, so every reader of another than the `present_lineage` is lost.
+  AsideItem ItemAt(size_t index, std::optional<uint64_t> present_lineage = std::nullopt) const {
     const RetainedMessage& message = messages[index];
-    return {
-        .name = NameOfMessage(message.lineage, message.tags, message.tsn),
-        .reason = notes && notes->LacksReceipt(index) ? AsideItem::Reason::kNoReceipt : AsideItem::Reason::kRetained,
-        .time = time,
-        .peer_address = {message.peer_address.begin(), message.peer_address.end()},
-        .peer_port = message.peer_port,
-        .local_port = message.local_port,
-        .stream = message.stream,
-        .payload_protocol = message.payload_protocol,
-        .unordered = message.unordered,
-        .payload = {message.payload.begin(), message.payload.end()}};
+    const bool has_ended = present_lineage && *present_lineage != message.lineage;
+    const bool is_in_doubt = notes && (notes->LacksReceipt(index) || (has_ended && index < notes->readers.size()));
+    return {.name = NameOfMessage(message.lineage, message.tags, message.tsn),
+            .reason = is_in_doubt ? AsideItem::Reason::kNoReceipt : AsideItem::Reason::kRetained,
+            .time = time,
+            .peer_address = {message.peer_address.begin(), message.peer_address.end()},
+            .peer_port = message.peer_port,
+            .local_port = message.local_port,
+            .stream = message.stream,
+            .payload_protocol = message.payload_protocol,
+            .unordered = message.unordered,
+            .payload = {message.payload.begin(), message.payload.end()}};
   }
 
   int64_t time = 0;
@@ -111,10 +113,12 @@ struct RetainedBlock {
   std::optional<BlockNotes> notes;
 };
 
+// Of a lineage that has ended.
 inline std::vector<AsideItem> ItemsInBlock(ByteView encoded) {
   const RetainedBlock block(encoded);
   std::vector<AsideItem> items;
-  for (size_t index = 0; index < block.messages.size(); ++index) items.push_back(block.ItemAt(index));
+  for (size_t index = 0; index < block.messages.size(); ++index)
+    items.push_back(block.ItemAt(index, /*present_lineage=*/0));
   return items;
 }
 

@@ -36,6 +36,7 @@ class TheOneList : public testing::Test {
 
   std::vector<std::string> Export(OneList::Choice choice, const std::vector<Bytes>& blocks) {
     OneList list("app", std::move(choice));
+    list.SetLineage(0);
     for (const Item& item : set_aside) list.AddSetAside(item);
     for (const Bytes& block : blocks) list.AddBlock(block, kRunAtWork);
     std::vector<std::string> lines;
@@ -76,6 +77,14 @@ TEST_F(TheOneList, HasWhatALostReaderOfAProxyWasSentWithTheSparedFirst) {
                            block("a", {.readers = {7}, .is_spared = true}),
                            block("", {.lost_readers = {7}, .never_sent = {{7, 'd'}}})};
   EXPECT_THAT(Export({}, blocks), ElementsAre("a no_receipt", "b no_receipt"));
+}
+
+TEST_F(TheOneList, HasEveryCopyOfAProxyWhoseLineageHasEnded) {
+  Bytes block;
+  mailbox::AddToBlock(block, 1, {.lineage = 5, .tsn = 1, .payload = AsBytes("then")});
+  mailbox::AddToBlock(block, 1, {.lineage = 0, .tsn = 2, .payload = AsBytes("now")});
+  mailbox::AddToBlock(block, 1, mailbox::BlockNotes{.run = 1, .readers = {7, 8}});
+  EXPECT_THAT(Export({}, {block}), ElementsAre("then no_receipt"));
 }
 
 TEST_F(TheOneList, HasWhatEndedProgramsHadReadWithoutAReceipt) {

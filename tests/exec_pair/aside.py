@@ -12,6 +12,8 @@ def hitless(*words, **more):
 
 
 class Aside:
+    is_partly_spooled = False  # Then an export prints the rest, and fails.
+
     def __init__(self, application, configuration, file):
         self._options, self.file = ["-a", application, "--config", configuration], file
 
@@ -44,6 +46,8 @@ class Aside:
             try:
                 return [self.command("export", *options, stderr=subprocess.PIPE)]
             except subprocess.CalledProcessError as error:
+                if self.is_partly_spooled and "is in the spools" in error.stderr:
+                    return [error.stdout]
                 assert "is not the primary" in error.stderr, error.stderr
                 eventually(lambda: self._role_changes() > changes)
 

@@ -49,6 +49,7 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
     eventually(lambda: spools(lab) and lab.status("t").get("role") == "primary")
 
     second = run(READER)
+    aside.is_partly_spooled = "call" in mode
     assert aside.await_payloads(len(messages), "state_lost") == messages
     left = [f"{name}/aside"] * ("call" in mode) + [f"{name}/retained/aside"]  # The first has the unfinished message.
 
@@ -96,6 +97,7 @@ def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, pe
             next(each["id"] for each in spools(lab) if each["application"] == f"{name}/aside"),
         ),
     )
+    aside.is_partly_spooled = True
     assert aside.items() == items
     (retained,) = eventually(lambda: [each for each in spools(lab) if each["application"] == f"{name}/retained/aside"])
     assert b"request".hex() in lab.command("t", "spool", "export", "--id", retained["id"])

@@ -1,4 +1,5 @@
 #include "bridges.h"
+#include "proxy/table.h"
 
 namespace hitless::proxy {
 namespace {
@@ -160,6 +161,22 @@ TEST_F(Bridges, RejectedReplayIsTriedOnceMoreOnAFreshLeg) {
     Run(12s);
     EXPECT_EQ(IsClosed(bridge.peer()), times == 2);
   }
+}
+
+TEST_F(Bridges, EachSendThatTheOperatorHasFedToABackendIsListedByItself) {
+  Bridge& bridge = OpenActive();
+  const Association leg = bridge.backend_leg();
+  for (const uint64_t name : {1, 2}) {
+    const client::SendFailed failed{
+        {leg, Saying(kData), 0, kM3uaIdentifier}, mailbox::kFedBackContext, client::SendOutcome::kUnknown, name};
+    bridge.OnEvent(leg, {.what = failed, .sequence = 90 + name});
+  }
+  Run(1ms);
+  client::Entries table = batch.changes();
+  table.Compact();
+  size_t listed = 0;
+  for (const client::Entry& entry : table) listed += MayBeOfKind(entry, Kind::kListed) ? 1 : 0;
+  EXPECT_EQ(listed, 2);
 }
 
 TEST_F(Bridges, SendThatComesBackLongAfterTheEndOfItsLegIsForwarded) {

@@ -2,7 +2,6 @@
 #include "bridges.h"
 #include "proxy/listeners.h"
 #include "proxy/strays.h"
-#include "proxy/table.h"
 
 namespace hitless::proxy {
 namespace {
@@ -39,21 +38,6 @@ TEST_F(Straying, UnwantedLegStaysOpenUntilItsBackendHasHadTimeToAcceptIt) {
   now += 1ms;
   strays.Step();
   EXPECT_TRUE(IsClosed(70));
-}
-
-TEST_F(Bridges, TableOfALostLineageGivesItsOpenRequestsAsMessages) {
-  Bridge& bridge = Arrive();
-  const Bytes request = Words({0x01000014, 0x8000010f, 3, 7, 7});
-  Say(bridge, bridge.peer(), request, /*protocol=*/46);
-  Run(5ms);
-  client::Entries table = batch.changes();
-  table.Put(0, Bytes{static_cast<uint8_t>(Kind::kListed), 'x'}, Bytes(100));  // an application's
-  table.Compact();
-  const std::vector<mailbox::AsideItem> items = MessagesIn(table, /*lineage=*/1);
-  ASSERT_EQ(items.size(), 1);
-  EXPECT_EQ(items[0].payload, request);
-  EXPECT_EQ(items[0].peer_address, "192.0.2.7");
-  EXPECT_EQ(items[0].name, NameOf({1, 1, 1, 1}));
 }
 
 TEST_F(Bridges, PoolThatCannotListenSaysSoAndAsksAgain) {

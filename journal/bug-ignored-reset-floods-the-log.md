@@ -6,7 +6,7 @@ Found by the outside test of radio networks (radio-9). Status: mended.
 
 **Cause.** The list of followed connections was part of the bridge's entry, which was saved at every message.
 
-**Fix.** Each connection is an entry of its own (`FollowedUes`). The link then carried 3.9 and 5.5 Mbit/s in two runs, and 4.7 for a node that acknowledges. A list that version 3.0.0 has stored stays where it is, and only shrinks.
+**Fix.** Each connection is an entry of its own (`MoveNotes`). The link then carried 3.9 and 5.5 Mbit/s in two runs, and 4.7 for a node that acknowledges. A list that version 3.0.0 has stored stays where it is, and only shrinks.
 
 **Tests.** `Successions.UesOfANodeThatIgnoresTheResetAreStoredOneByOneAndThoseOfVersion3Stay`.
 

@@ -7,7 +7,7 @@ namespace hitless::proxy {
 using client::Association;
 
 // What an entry of the application's table is. It is the first byte of the key, and the values are stored.
-enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed, kReader, kParked, kFollowedUe = 16 };
+enum class Kind : uint8_t { kBackend, kSourcePort, kBridge, kOwed, kListed, kReader, kParked, kMoveNote = 16 };
 
 // The key of an entry that is one of several of a peer.
 struct EntryName {

@@ -51,8 +51,8 @@ void Pool::Load(const client::Entries& table) {
                               std::bind_front(&SourcePorts::Load, &source_ports_));
   ForEach<Readers::Record>(table, Kind::kReader, std::mem_fn(&Readers::Record::leg),
                            std::bind_front(&Readers::Load, &readers_));
-  ForEach<FollowedUes::Entry>(table, Kind::kFollowedUe, std::identity(),
-                              std::bind_front(&FollowedUes::Load, &successions_.followed_ues));
+  ForEach<MoveNotes::Entry>(table, Kind::kMoveNote, std::identity(),
+                            std::bind_front(&MoveNotes::Load, &successions_.move_notes));
   for (const client::Entry& entry : table) {
     if (!MayBeOfKind(entry, Kind::kBridge)) continue;
     auto bridge = std::make_unique<Bridge>(shared_);
@@ -231,7 +231,7 @@ void Pool::StepBridges() {
     slot.is_due = false;
     StepBridge(slot);
   }
-  successions_.followed_ues.Step();
+  successions_.move_notes.Step();
   for (const Association peer : std::exchange(successions_.woken, {})) {
     if (const auto found = slots_.find(peer); found != slots_.end()) Wake(found->second);
   }

@@ -7,6 +7,8 @@ namespace {
 
 using exec::Party;
 
+// Each note costs two changes of the table. After this time only our memory tells a former backend's answer.
+constexpr Duration kRequestsAreNotedFor = 120s;
 constexpr Duration kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 const Bytes kProbeAnswer = ProbeMessage(/*is_answer=*/true);
@@ -15,22 +17,38 @@ const Bytes kProbeAnswer = ProbeMessage(/*is_answer=*/true);
 
 Succession::~Succession() {
   shared_.radio_nodes.Remove(*this);
-  ForgetUes();
+  ForgetNotes();
 }
 
-void Succession::ForgetUes() {
-  if (followed_peer_ != 0) shared_.followed_ues.Forget(std::exchange(followed_peer_, 0));
+bool Succession::Note(Bytes note, bool is_open) {
+  MoveNotes::Entry entry{noted_peer_ = ends_.peer(), move_, std::move(note)};
+  if (is_open) return shared_.move_notes.Put(std::move(entry));
+  shared_.move_notes.Delete(entry);
+  return true;
+}
+
+void Succession::StopNotingRequests() {
+  notes_requests_ = false;
+  is_changed_ = true;
+  ForgetNotes();
+}
+
+void Succession::ForgetNotes() {
+  if (noted_peer_ != 0) shared_.move_notes.Forget(std::exchange(noted_peer_, 0));
 }
 
 void Succession::OnLoaded(bool has_lost_backend) {
   transcript_ = exec::Transcript::Restore(saved_transcript_);
   for (const exec::Seniority& each : transcript_.seniorities()) shared_.moment = std::max(shared_.moment, each.moment);
   if (hides_restart_) transcript_.AssumeRestated();
-  if (reset_) {
-    reset_->progress() = saved_progress_;
-    shared_.followed_ues.Claim(followed_peer_ = ends_.peer(), *reset_);
+  if (reset_) reset_->progress() = saved_progress_;
+  if (notes_requests_) own_requests_.emplace(/*keeps_state=*/shared_.settings.on_move == OnMove::kKeep);
+  notes_requests_since_ = shared_.now;
+  if (notes_requests_ || (reset_ && reset_->is_ignored())) {
+    for (Bytes& note : shared_.move_notes.Claim(noted_peer_ = ends_.peer(), move_))
+      notes_requests_ ? own_requests_->Load(note) : reset_->LoadUe(std::move(note));
   }
-  shared_.radio_nodes.Enter(*this, transcript_);
+  shared_.radio_nodes.Enter(*this, ends_.peer(), transcript_);
   SetMoving(has_lost_backend || (replay_ && !replay_->done()));
 }
 
@@ -57,7 +75,7 @@ void Succession::Observe(Party from, const client::Message& message) {
   if (!observation.has_changed) return;
   if (from == Party::kPeer) transcript_.NoteTsn(message.payload, message.name.tsn);
   is_changed_ = true;
-  shared_.radio_nodes.Enter(*this, transcript_);
+  shared_.radio_nodes.Enter(*this, ends_.peer(), transcript_);
 }
 
 // The acknowledgement of a Reset decides on the messages that wait ahead of it.
@@ -108,10 +126,15 @@ Succession::Admission Succession::Admit(client::Message& message) {
     using enum exec::Reset::Fate;
     const exec::Reset::Fate fate = reset_->Judge(message.payload, message.stream, message.name.tsn);
     if (reset_->has_due()) ends_.WakeAt(shared_.now);
-    if (reset_->is_ignored()) shared_.followed_ues.Note(followed_peer_ = ends_.peer(), *reset_);
+    // A connection for which there is no room is released after a takeover.
+    if (auto change = reset_->TakeUeChange()) Note(std::move(change->nodes_id), change->is_open);
     if (fate != kDelivered) return fate == kOurs ? Admission::kIsOurs : Admission::kVoid;
   }
-  if (own_requests_ && own_requests_->IsAnothersAnswer(message.payload, message.name.tsn)) return Admission::kVoid;
+  if (own_requests_) {
+    const exec::OwnRequests::Match match = own_requests_->OnArriving(message.payload, message.name.tsn);
+    if (match.is_anothers) return Admission::kVoid;
+    if (match.request && notes_requests_) Note(match.request->Save(), /*is_open=*/false);
+  }
   if (replay_) {
     is_changed_ |= MayChangeReplay(message);
     if (replay_->TakeAnswerToNews(message.payload)) return Admission::kIsOurs;
@@ -191,7 +214,8 @@ bool Succession::AwaitsWatchdog() {
 }
 
 void Succession::OnSendingToPeer(const client::Message& message) {
-  if (own_requests_) own_requests_->OnWritten(message.payload);
+  const auto request = own_requests_ ? own_requests_->OnWritten(message.payload) : std::nullopt;
+  if (request && notes_requests_ && !Note(request->Save(), /*is_open=*/true)) StopNotingRequests();
   Observe(Party::kProgram, message);
 }
 
@@ -275,8 +299,14 @@ void Succession::BeginMove() {
   is_changed_ = true;
   must_move_ = false;
   if (transcript_.steps().empty()) return;
-  if (transcript_.protocol() == exec::Protocol::kDiameter)
-    own_requests_.emplace(/*keeps_state=*/shared_.settings.on_move == OnMove::kKeep);
+  // Without a Reset, the last one's connections still count.
+  notes_requests_ = transcript_.protocol() == exec::Protocol::kDiameter;
+  if (notes_requests_ || NeedsReset()) {
+    ForgetNotes();
+    ++move_;
+  }
+  notes_requests_since_ = shared_.now;
+  if (notes_requests_) own_requests_.emplace(/*keeps_state=*/shared_.settings.on_move == OnMove::kKeep);
   replay_.emplace(transcript_, /*first_owed=*/0);
   for (auto& [tsn, letter] : transcript_.OpenRequests())
     ends_.Owe({.payload = std::move(letter.payload),
@@ -284,9 +314,7 @@ void Succession::BeginMove() {
                .payload_protocol = letter.payload_protocol,
                .name = {.tsn = tsn}});
   if (!NeedsReset()) return;
-  ForgetUes();
-  const uint32_t number = reset_ ? reset_->progress().number + 1 : 1;
-  reset_.emplace(transcript_.protocol(), transcript_).progress().number = number;
+  reset_.emplace(transcript_.protocol(), transcript_);
   last_sends_in_.reset();
   for (const client::Event& event : ends_.waiting_from_peer()) {
     if (const auto* const message = event.As<client::Message>()) OnArrival(*message);
@@ -357,7 +385,7 @@ void Succession::StepReset() {
   if (is_inspecting_ && !reset_->is_awaited()) is_inspecting_ = !shared_.batch.Inspect(ends_.peer());
   if (is_inspecting_) ends_.WakeAt(shared_.now + kLookAgain);
   if (reset_->failure()) ends_.GiveUp(fmt::format("it {}", reset_->failure()));
-  if (!reset_->is_ignored()) ForgetUes();
+  if (!reset_->is_ignored()) ForgetNotes();
 }
 
 // An association that has joined a radio node's session is replayed behind the one that has opened it.
@@ -374,6 +402,7 @@ bool Succession::IsReplayHeld() {
 }
 
 void Succession::Step() {
+  if (notes_requests_ && ends_.IsPast(notes_requests_since_ + kRequestsAreNotedFor)) StopNotingRequests();
   if (probed_at_ && ends_.IsPast(*probed_at_ + shared_.settings.dead_after / 2)) EndProbe();
   if (reset_ || must_move_) StepReset();
   if (!replay_ || !ends_.has_backend()) return;

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "proxy/batch.h"
-#include "proxy/followed_ues.h"
+#include "proxy/move_notes.h"
 #include "proxy/settings.h"
 #include "replay/contract.h"
 #include "replay/own_requests.h"
@@ -30,7 +30,7 @@ class Succession {
     Instant progressed_at = kLongAgo;           // when one of those last got a leg, or finished its replay
     uint64_t moment = 0;                        // see exec::Seniority
     exec::RadioNodes<Succession> radio_nodes;
-    FollowedUes followed_ues{batch};
+    MoveNotes move_notes{batch};
     std::vector<Association> woken;  // Another association of its node has made a step due for each of these peers.
   };
 
@@ -113,7 +113,7 @@ class Succession {
   // They end the bridge's entry in the table.
   static void Fields(auto& self, auto&& visit) {
     visit(self.hides_restart_, self.saved_transcript_, self.replay_, self.reset_, Appended(self.saved_progress_),
-          Appended(self.audits_));
+          Appended(self.audits_), Appended(self.move_), Appended(self.notes_requests_));
   }
 
  private:
@@ -127,7 +127,9 @@ class Succession {
   bool NeedsReset() const;
   bool is_flushing() const { return reset_ && reset_->is_flushing(); }
   bool MayChangeReplay(const client::Message& message) const;
-  void ForgetUes();
+  bool Note(Bytes note, bool is_open);  // Returns false if there is no room.
+  void StopNotingRequests();
+  void ForgetNotes();
   void StepReset();
   void AdvanceResets();
   std::optional<bool> IsConfirmed();
@@ -144,11 +146,14 @@ class Succession {
   std::optional<exec::Reset> reset_;
   exec::Reset::Progress saved_progress_;
   std::vector<exec::Letter> audits_;  // for the next backend
+  uint32_t move_ = 0;                 // the number of the last
+  bool notes_requests_ = false;       // MoveNotes has all the backend's open requests.
 
   exec::Transcript transcript_;
-  std::optional<exec::OwnRequests> own_requests_;  // from a move until the next takeover
+  std::optional<exec::OwnRequests> own_requests_;  // after a move
+  Instant notes_requests_since_;
   bool is_changed_ = false;
-  Association followed_peer_ = 0;  // once FollowedUes may have entries for it
+  Association noted_peer_ = 0;  // once MoveNotes may have entries for it
   std::optional<Instant> replayed_at_;
   std::optional<Instant> released_at_;  // for the peer's messages, after a replay
   bool must_move_ = false;              // Another association of its radio node has.

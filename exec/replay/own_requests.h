@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_set.h>
 
-#include <tuple>
-
 #include "replay/protocol.h"
 
 namespace hitless::exec {
@@ -14,18 +12,30 @@ namespace hitless::exec {
 // an answer to its predecessor could pass for the answer to one of its own requests.
 class OwnRequests {
  public:
+  // An answer repeats all three (6.2).
+  struct Request {
+    uint32_t hop_by_hop = 0;
+    uint32_t end_to_end = 0;
+    uint32_t session = 0;  // see SessionOf
+
+    Bytes Save() const;
+    friend auto operator<=>(const Request&, const Request&) = default;
+    static void Fields(auto& self, auto&& visit) { visit(self.hop_by_hop, self.end_to_end, self.session); }
+  };
+  struct Match {
+    std::optional<Request> request;  // that the message answers
+    bool is_anothers = false;        // It is an answer that the program must not be given.
+  };
+
   // A program that keeps its state may know of its predecessor's requests.
   explicit OwnRequests(bool keeps_state) : knows_all_(!keeps_state) {}
+  void Load(ByteView saved_request);
 
-  void OnWritten(ByteView message);
-  // For each of the peer's messages. Returns whether it is an answer that the program must not be given.
-  bool IsAnothersAnswer(ByteView message, uint64_t tsn);
+  std::optional<Request> OnWritten(ByteView message);
+  Match OnArriving(ByteView message, uint64_t tsn);
 
  private:
-  // The hop-by-hop and end-to-end identifiers, and a checksum of the Session-Id. An answer repeats them (6.2).
-  using Key = std::tuple<uint32_t, uint32_t, uint32_t>;
-
-  absl::btree_multiset<Key> open_;
+  absl::btree_multiset<Request> open_;
   bool knows_all_;  // that the program may await. If not, only an answer that it would mistake is kept from it.
 };
 

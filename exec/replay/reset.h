@@ -80,11 +80,10 @@ class Reset {
     uint64_t newest = 0;           // of the peer's messages
     uint64_t old_through = 0;      // as far as is known yet
     uint64_t set_up_anew_at = 0;
-    uint32_t number = 0;  // among the association's Resets, for the proxy
 
     static void Fields(auto& self, auto&& visit) {
       visit(self.round, self.wait, self.leads, self.has_reached, self.is_acknowledged, self.is_deaf, self.probes_owed,
-            self.last_answer, self.newest, self.old_through, self.set_up_anew_at, self.number);
+            self.last_answer, self.newest, self.old_through, self.set_up_anew_at);
     }
   };
 

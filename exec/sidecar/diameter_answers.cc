@@ -155,7 +155,7 @@ bool DiameterAnswers::Readdress(Association& association, uint64_t sequence, cli
 // If not, its event is skipped.
 bool DiameterAnswers::IsOwn(Association& association, uint64_t sequence, const client::Message& answer) {
   const bool is_given = association.own_requests && association.socket;
-  if (!is_given || !association.own_requests->IsAnothersAnswer(answer.payload, answer.name.tsn)) return true;
+  if (!is_given || !association.own_requests->OnArriving(answer.payload, answer.name.tsn).is_anothers) return true;
   ++context_.counters.answers_superseded;
   if (!IsHeartbeat(Protocol::kDiameter, answer.payload)) context_.receipts.KeepCopy(association, answer);
   if (sequence == 0) context_.receipts.open().Drop(context_.receipts.open().FindUnread(answer.name));

@@ -40,7 +40,7 @@ bool Resets::Inherit(Association& association) {
   if (IsRan(protocol) && (transcript.HasSession() || transcript.overflowed())) {
     association.reset.emplace(protocol, transcript);
     inherited_.push_back(association.shared_from_this());
-    nodes_.Enter(association, transcript);
+    nodes_.Enter(association, association.up.association, transcript);
     awaited_.emplace(&association, Awaited{.due = due_ = kLongAgo});
   }
   association.is_unidentified = protocol == Protocol::kNone;

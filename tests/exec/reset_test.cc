@@ -5,6 +5,7 @@
 #include <random>
 
 #include "ngap.h"
+#include "replay/radio_nodes.h"
 #include "replay/replay.h"
 
 namespace hitless::exec {
@@ -226,6 +227,23 @@ TEST_F(ResetTest, IfItIsIgnoredAConnectionCountsFromItsOpeningToItsRelease) {
   EXPECT_TRUE(Sent().empty());
   EXPECT_FALSE(Passes(About(2), 15));
   EXPECT_EQ(Sent().size(), 1);
+}
+
+TEST(RadioNodesTest, ALaterSetupLeavesTheFormerAssociationsBehind) {
+  std::array<int, 5> links{};
+  RadioNodes<int> nodes;
+  const std::array<uint8_t, 5> procedures = {kNodesUpdate, kSetup, kNodesUpdate, kSetup, kNodesUpdate};
+  for (size_t number = 0; number < links.size(); ++number) {
+    Transcript transcript;
+    transcript.Observe(kNgap, kPeer, Pdu(0, procedures[number], {{27, {1}}}), 60, 0);
+    transcript.Observe(kNgap, kProgram, Pdu(1, procedures[number]), 60, 0);
+    nodes.Enter(links[number], number, transcript);
+  }
+  const std::vector former{links.data(), &links[1], &links[2]}, later{&links[3], &links[4]};
+  for (int* const link : former) EXPECT_EQ(nodes.With(*link), former);
+  for (int* const link : later) EXPECT_EQ(nodes.With(*link), later);
+  EXPECT_EQ(nodes.JoinedBy(kNgap, Pdu(0, kNodesUpdate, {{27, {1}}})), later);
+  EXPECT_TRUE(nodes.JoinedBy(kNgap, Pdu(0, kNodesUpdate, {{27, {2}}})).empty());
 }
 
 // As Wireshark decodes them: the identifiers are 0x010203 and 0x0405.

@@ -45,6 +45,32 @@ TEST_F(Successions, PeerIsMovedThoughItsBackendHasSentTheAspUp) {
   EXPECT_EQ(TypeOf(batch.sends().back().payload), kUpAcknowledgement);
 }
 
+TEST_F(Successions, AnswerToAFormerBackendIsKeptFromTheNextThoughATakeoverComesBetween) {
+  constexpr uint32_t kDiameter = 46, kCapabilities = 257, kCreditControl = 272, kRequest = 0x80000000;
+  const auto message = [](uint32_t command, uint32_t end_to_end) {
+    return Words({0x01000020, command, 0, /*hop_by_hop=*/2, end_to_end, 268, 12, 2001});
+  };
+  Bridge& bridge = Arrive();
+  const auto say = [&](Association leg, Bytes payload) {
+    bridge.OnEvent(leg, {client::Message{leg, std::move(payload), 0, kDiameter, false, {1, 1, 1, exec::kFirstTsn}}});
+    Run(200ms);
+  };
+  Run(1ms);
+  say(bridge.peer(), message(kRequest | kCapabilities, 0));
+  say(bridge.backend_leg(), message(kCapabilities, 0));
+  EndCheck();
+  EndLeg(bridge);
+  Run(1s);
+  say(bridge.backend_leg(), message(kCapabilities, 0));
+  say(bridge.backend_leg(), message(kRequest | kCreditControl, 20));
+  TakeOver(bridge);
+  read.clear();
+  say(bridge.peer(), message(kCreditControl, 10));
+  EXPECT_TRUE(read.empty());
+  say(bridge.peer(), message(kCreditControl, 20));
+  EXPECT_EQ(read.size(), 1);
+}
+
 // The stages of a Reset are awaited, ignored and done. Version 3.0.0 has stored the UEs in it.
 TEST_F(Successions, UesOfANodeThatIgnoresTheResetAreStoredOneByOneAndThoseOfVersion3Stay) {
   using Fate = exec::Reset::Fate;
@@ -58,10 +84,10 @@ TEST_F(Successions, UesOfANodeThatIgnoresTheResetAreStoredOneByOneAndThoseOfVers
   EXPECT_FALSE(reset.TakeChanged());
   EXPECT_EQ(EncodedSize(reset), stored.size());
 
-  FollowedUes successors(batch);
-  successors.Load({.peer = 7, .reset = 0, .nodes_id = reset.TakeUeChange().value().nodes_id});
-  successors.Load({.peer = 7, .reset = 5, .nodes_id = {0, 3}});
-  successors.Claim(7, loaded);
+  MoveNotes successors(batch);
+  successors.Load({.peer = 7, .move = 0, .note = reset.TakeUeChange().value().nodes_id});
+  successors.Load({.peer = 7, .move = 5, .note = {0, 3}});
+  for (Bytes& note : successors.Claim(7, 0)) loaded.LoadUe(std::move(note));
   EXPECT_EQ(judge(loaded, exec::About(1)), Fate::kDelivered);
   EXPECT_EQ(judge(loaded, exec::About(2)), Fate::kDelivered);
   EXPECT_EQ(judge(loaded, exec::About(3)), Fate::kVoid) << "That was opened after another Reset.";

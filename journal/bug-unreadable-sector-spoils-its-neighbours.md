@@ -17,6 +17,9 @@ We looked for the same mistake elsewhere, and found two.
 - The search for a spool's next frame skipped a whole unaligned window that touched a bad block. A bad sector in a stripe's parity could so hide the first frame of the next stripe.
 - A file of retained reads had no parity, and one unreadable sector hid all of it. It now ends with the parity of a spool's stripe. That lies behind the size in its name, so 3.0.0 reads the file as before. We first overlooked damage to the parity itself, which an existing test caught. Such a file is fetched again too.
 
+A sweep of random sectors in every kind of file, on ext4 and XFS, then lost nothing. But each restart took 1.2 s in place of 0.1 s, and a peer with carrier timers gives up after 0.7 s. The recovery had waited a second for the error to pass.
+It now waits only if the parity cannot make up for the block.
+
 | option | why not |
 | --- | --- |
 | Only `POSIX_FADV_RANDOM` | A backup that has read the file leaves a failed large folio, and our reads then fail on all of it. |

@@ -122,6 +122,7 @@ void Coordinator::Settle(const Situation& situation) {
   }
   if (releases_seen_ == releases.last()) {
     for (Decisions::Release& proposal : std::exchange(decisions_.releases, {})) {
+      if (proposal.application == kHandedIn && situation.log->format() < FormatLevel::k3_1) continue;
       is_shelf_waiting_ = true;
       if (proposal.names.IsWellFormed())
         Record(situation, {.application = std::move(proposal.application), .names = std::move(proposal.names)});

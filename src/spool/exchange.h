@@ -43,19 +43,6 @@ struct Piece {
   static void Fields(auto& self, auto&& visit) { visit(self.answers, self.head, self.cursor, self.blocks, self.next); }
 };
 
-// Version 2.0.1 lists the copies that left it no spool. Only read.
-struct EmptyCopy {
-  Lineage lineage;
-  Epoch epoch;
-  uint64_t branch = 0;
-  uint64_t index = 0;
-  std::vector<std::string> but_for;
-
-  static void Fields(auto& self, auto&& visit) {
-    visit(self.lineage, self.epoch, self.branch, self.index, self.but_for);
-  }
-};
-
 struct Message {
   static constexpr uint8_t kType = 1;
   Standing standing = Standing::kOutsider;
@@ -65,7 +52,7 @@ struct Message {
   std::vector<SpoolDigest> finished;  // of those that the other has listed
   std::optional<Want> want;
   std::optional<Piece> piece;
-  std::vector<EmptyCopy> empty_copies;
+  std::vector<uint8_t> unused;  // Version 3.0.0 has an empty list here.
   // The sender's names, if it has listed all that it has of any lineage but `living`.
   std::vector<MachineId> hands_in_as;
   std::optional<Lineage> living;
@@ -73,7 +60,7 @@ struct Message {
   static void Fields(auto& self, auto&& visit) {
     visit(self.standing, self.digest, self.spools, self.removed, self.finished, self.want, self.piece);
     if (self.piece && self.piece->head) Head::LaterFields(*self.piece->head, visit);
-    visit(Appended(self.empty_copies), Appended(self.hands_in_as), Appended(self.living));
+    visit(Appended(self.unused), Appended(self.hands_in_as), Appended(self.living));
     if (self.piece && self.piece->head) visit(Appended(self.piece->head->origin));
     for (auto& listed : self.spools) visit(Appended(listed.label.lineage.id));
   }

@@ -38,8 +38,8 @@ mailbox::Owners OwnersIn(const mailbox::Position& position, Epoch epoch) {
 std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
   std::vector<std::string> names = NamesOfMailboxes(copy);
   for (const auto& [serial, piece] : copy.mailboxes->releases().pieces()) {
-    if (!piece.application.empty() && std::ranges::count(names, piece.application) == 0)
-      names.push_back(piece.application);
+    const bool is_of_application = piece.application != kOperator && piece.application != kHandedIn;
+    if (is_of_application && std::ranges::count(names, piece.application) == 0) names.push_back(piece.application);
   }
   if (names.empty() && !copy.is_partial) names.emplace_back(kNoApplication);
   return names;

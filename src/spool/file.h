@@ -48,6 +48,9 @@ constexpr std::string_view kNoApplication = "(none)";
 // Under this name, and no lineage, the log has the spools that were removed and the machines that were given up.
 constexpr std::string_view kOperator;
 
+// Under this name it has the notes of hand_ins.h. They end with their lineage.
+constexpr std::string_view kHandedIn = "(handed in)";
+
 // What a spool says of the copy that it was made from.
 struct Origin {
   std::vector<std::string> applications;  // that have a spool of that copy, so that a missing one shows

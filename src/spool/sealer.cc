@@ -1,5 +1,6 @@
 #include "spool/sealer.h"
 
+#include "spool/hand_ins.h"
 #include "spool/notices.h"
 #include "spool/traces.h"
 
@@ -263,6 +264,29 @@ bool Sealer::Await(const std::set<MachineId>& machines, const Lineage& lineage, 
   return waits;
 }
 
+// Nothing while it waits. Then it returns those of them that were given up.
+std::optional<std::set<MachineId>> Sealer::AwaitHandIns(const std::set<MachineId>& machines, const Lineage& lineage,
+                                                        const Copies& copies, Round& round) const {
+  std::set<SpoolDigest> editions;
+  for (const Spool* spool : copies) editions.insert(spool->index.Edition());
+  const Custody& custody = round.view.custody;
+  const auto is_heard = [&](const MachineId& machine) { return machine == custody.mate && custody.hears_mate; };
+  const std::set<MachineId> noted = NotedAsHandedIn(disposal_.releases(), lineage, machines, editions);
+  std::set<MachineId> present, absent;
+  for (const MachineId& machine : machines) {
+    if (round.handed_in.contains(machine)) {
+      present.insert(machine);
+    } else if (!noted.contains(machine) || is_heard(machine)) {
+      absent.insert(machine);
+    }
+  }
+  if (!Await(absent, lineage, round)) return absent;
+  const bool is_lasting = !std::ranges::all_of(round.decisions.awaited, is_heard);
+  if (auto note = is_lasting ? NoteOfHandIns(disposal_.releases(), lineage, present, editions) : std::nullopt)
+    round.decisions.releases.push_back(*std::move(note));
+  return std::nullopt;
+}
+
 void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
   const Custody& custody = round.view.custody;
   Copies with_traces;
@@ -279,7 +303,7 @@ void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
     const Selection selection(CopiesFor(application, copies));
     // Nobody would read a notice under a name that is not configured, unless something is known to be left for it.
     const bool has_reader = custody.applications.contains(application) || !selection.IsEmpty();
-    // A primary of version 2.0.1 has it read without a seal.
+    // A log that version 2 has written has releases, and no seal.
     const bool was_read = selection.given.empty() && !disposal_.releases().Of(application, lineage).empty();
     const LogStamp position = has_reader && !was_read ? reached : LogStamp{};
     if (selection.is_damaged || !selection.Reaches(ReachOwedTo(application, copies, position)))
@@ -288,9 +312,10 @@ void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
   if (lacking.erase(std::string(kNoApplication)) > 0 && std::ranges::none_of(copies, IsWhole))
     lacking.insert(custody.applications.begin(), custody.applications.end());
   const std::set<MachineId> machines = WhoMayBeLater(lineage, with_traces, custody, lacking.empty());
-  if (Await(machines, lineage, round)) return;
+  const std::optional<std::set<MachineId>> given_up = AwaitHandIns(machines, lineage, with_traces, round);
+  if (!given_up) return;
 
-  Seal seal{.lineage = lineage, .has_given_up = !std::ranges::includes(round.handed_in, machines)};
+  Seal seal{.lineage = lineage, .has_given_up = !given_up->empty()};
   if (lacking.empty()) NoteWhatItCovers(copies, seal);
   for (const std::string& application : applications) {
     if (lacking.contains(application)) GiveNotice(collection_, application, lineage);

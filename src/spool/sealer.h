@@ -49,6 +49,8 @@ class Sealer {
   void Tend(const mailbox::Seal& seal, Round& round);
   void Tend(const mailbox::Seal::Share& share, const Lineage& lineage, Round& round);
   bool Await(const std::set<MachineId>& machines, const Lineage& lineage, Round& round) const;
+  std::optional<std::set<MachineId>> AwaitHandIns(const std::set<MachineId>& machines, const Lineage& lineage,
+                                                  const std::vector<const Spool*>& copies, Round& round) const;
   void Dismiss(const mailbox::Seal::Share& share, const Lineage& lineage, Round& round) const;
 
   Collection& collection_;

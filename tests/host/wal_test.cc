@@ -401,10 +401,14 @@ class BadSectorInALargeFolio : public WalTest {
  protected:
   static constexpr size_t kFolio = 128 * kKiB, kBad = kFolio + 8 * kKiB;
 
+  static inline int tries_of_the_bad_block = 0;
+
   static void Spoil() {
+    tries_of_the_bad_block = 0;
     before_read = [](int file, size_t size) {
       const bool is_direct = (fcntl(file, F_GETFL) & O_DIRECT) != 0;
       const size_t at = lseek(file, 0, SEEK_CUR), begin = is_direct ? kBad : kFolio;
+      tries_of_the_bad_block += is_direct && at == kBad;
       if (at < begin) return std::min(size, begin - at);
       return at < begin + (is_direct ? 4 * kKiB : kFolio) ? 0 : size;
     };
@@ -422,6 +426,7 @@ TEST_F(BadSectorInALargeFolio, CostsTheWalNothing) {
   Live([&](Wal& wal) { wal.Append(1, AsAppend(bytes_), 1); });
   Spoil();
   EXPECT_TRUE(Live() == (Contents{{1, bytes_}}));
+  EXPECT_LE(tries_of_the_bad_block, 6) << "peers give up while a recovery waits for what the parity has";
 }
 
 TEST_F(BadSectorInALargeFolio, FailsOnlyItsOwnBlockOfASpoolAndIsNotTakenForTheEnd) {

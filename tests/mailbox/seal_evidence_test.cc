@@ -203,6 +203,25 @@ TEST_F(SealsEvidence, CommitsOfAPartialCopyHoldHoweverManyRangesNameThem) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "unknown accepted"));
 }
 
+class HandedInAndGone : public SealsEvidence {
+ protected:
+  HandedInAndGone() {
+    SetRoll({.lineage = kFirst, .last = {kA, kSpare}});
+    ReturnWith(Named(latest, {kA, kSpare}), 20);
+    machines[0].silent = true;
+  }
+};
+
+TEST_F(HandedInAndGone, IsNotWaitedForAgainByTheNextPrimary) {
+  RestartPrimaryKeepingRoll(b().folder);
+  EXPECT_THAT(b().awaited(), ElementsAre(kSpare));
+}
+
+TEST_F(HandedInAndGone, IsWaitedForByAPrimaryThatLacksItsFile) {
+  RestartPrimaryKeepingRoll({});
+  EXPECT_THAT(b().awaited(), Contains(kA));
+}
+
 // As `hitless spool remove` leaves it where no primary answers.
 TEST_F(SealsEvidence, EmptyCopyOfARemovedSpoolStillSupersedesTheOlderOnes) {
   b().roll = Roll();

@@ -33,6 +33,10 @@ def primary_as_b_says(fleet):
     return json.loads(text or "{}").get("primary")
 
 
+def change_address(spare):
+    spare.host.shell("ip address flush dev eth0" + "".join(f"; ip address add 10.{n}.254.99/16 dev eth0" for n in "23"))
+
+
 def test_one_does_not_hand_in_for_the_other(fleet):
     fleet.power_off(OWN)
     eventually(lambda: primary_as_b_says(fleet) == "b", seconds=30)
@@ -43,6 +47,8 @@ def test_one_does_not_hand_in_for_the_other(fleet):
     fleet.power_on("spare1")
     eventually(lambda: is_held_by_a_spare(fleet), seconds=40)
     assert fleet.gateways[OWN].status()["spools_wait_for"] == awaited
+    (fleet.folder / "spare0/state/spare/serving.txt").write_text("nothing\n")  # as once it has been idle
+    change_address(fleet.spare_machines["spare0"])  # It still answers for its former name.
     fleet.power_on("spare0")
     eventually(lambda: fleet.gateways[OWN].status()["spools_wait_for"] == [], seconds=30)
 
@@ -52,8 +58,6 @@ def test_one_keeps_its_side_when_its_address_changes(fleet):
     fleet.power_off(OWN)
     eventually(lambda: primary_as_b_says(fleet) == "b", seconds=30)
     holder.kill()
-    holder.host.shell(
-        "ip address flush dev eth0" + "".join(f"; ip address add 10.{n}.254.99/16 dev eth0" for n in "23")
-    )
+    change_address(holder)
     holder.start()
     eventually(lambda: primary_as_b_says(fleet) == "b", seconds=30)

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <set>
 
 #include "host/kernel/inspection.h"
+#include "host/system/durable_file.h"
 
 namespace hitless::host {
 namespace {
@@ -64,6 +66,11 @@ absl::StatusOr<Repertoire> Repertoire::Load(const std::optional<Config>& own, st
     repertoire.passed_over_.emplace_back(added.message());
   }
   if (repertoire.pairs_.empty()) return absl::InvalidArgumentError("there is no configuration of a pair to serve");
+  std::ifstream noted(repertoire.NamesPath());
+  for (std::string each; noted >> each;) {
+    if (each != repertoire.full_name() && pair::GivenName(each) == repertoire.name_)
+      repertoire.former_names_.insert(each);
+  }
   return repertoire;
 }
 
@@ -106,8 +113,13 @@ Seat Repertoire::SeatAt(pair::Spare::Place place) const {
 
 std::vector<MachineId> Repertoire::NamesIn(size_t pair) const {
   std::vector<MachineId> names = {{.name = full_name()}};
+  for (const pair::MachineName& former : former_names_) names.push_back({.name = former});
   if (has_own_side_ && pairs_[pair].pair == pairs_.front().pair) names.push_back({pairs_.front().node.pair.side});
   return names;
+}
+
+absl::Status Repertoire::NoteName() const {
+  return ReplaceFile(NamesPath(), fmt::format("{}\n{}\n", fmt::join(former_names_, "\n"), full_name()));
 }
 
 std::filesystem::path Repertoire::StateDirOf(size_t pair) const {

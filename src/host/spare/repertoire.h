@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "host/config/config.h"
 #include "pair/spare.h"
 
@@ -29,7 +31,9 @@ class Repertoire {
   // From the file as it is now, for a gateway to run with. A side is held under the name that it was claimed by.
   absl::StatusOr<Config> ConfigFor(pair::Spare::Place place, const pair::MachineName& claimed_as) const;
   Seat SeatAt(pair::Spare::Place place) const;
-  std::vector<MachineId> NamesIn(size_t pair) const;    // under which this machine may have held either side
+  std::vector<MachineId> NamesIn(size_t pair) const;  // under which this machine may have held either side
+  // Before it serves under its present name, so that it still answers for that if its address changes.
+  absl::Status NoteName() const;
   std::filesystem::path StateDirOf(size_t pair) const;  // on this machine, whichever side it serves
   // The configuration under which the spare answers for itself, at the machine's own address.
   Config AdminConfig() const { return AdminConfig(pairs_.front()); }
@@ -37,9 +41,11 @@ class Repertoire {
 
  private:
   absl::Status Add(Config config);
+  std::filesystem::path NamesPath() const { return SpareFolder(pairs_.front().state_dir) / "names.txt"; }
   bool Serves(const std::string& pair, Side side) const;
 
   std::string name_;
+  std::set<pair::MachineName> former_names_;
   bool has_own_side_ = false;
   IpAddress address_;  // the machine's own, on the management network
   std::vector<Config> pairs_;

@@ -41,7 +41,9 @@ pair::MachineName ReadNotedName(const Repertoire& repertoire) {
 
 absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place) {
   const std::string text = place ? Line(repertoire.pairs()[place->pair], place->side) : "nothing";
-  return ReplaceFile(NotePath(repertoire), text + "\n" + repertoire.full_name() + "\n");
+  absl::Status status = ReplaceFile(NotePath(repertoire), text + "\n" + repertoire.full_name() + "\n");
+  if (place) status.Update(repertoire.NoteName());
+  return status;
 }
 
 // A folder that cannot be surveyed is left to its gateway, which says what is wrong.

@@ -36,7 +36,9 @@ Manifest ReadManifest(const std::filesystem::path& folder) {
   Bytes bytes;
   Manifest manifest;
   manifest.is_sound = access(ManifestPath(folder).c_str(), F_OK) == 0 &&
-                      ReadFromDisk(ManifestPath(folder), [&](ByteView piece) { Append(bytes, piece); }).ok();
+                      ReadFromDisk(
+                          ManifestPath(folder), [&](ByteView piece) { Append(bytes, piece); }, Patience::kShort)
+                          .ok();
   for (ByteView rest = bytes; rest.size() >= kManifestEntrySize; rest = rest.subspan(kManifestEntrySize)) {
     uint32_t checksum = 0;
     Decoder{rest.subspan(kCheckedOfEntry)}(checksum);

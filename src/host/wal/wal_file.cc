@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <bit>
+#include <set>
 #include <thread>
 
 #include "base/codec.h"
@@ -70,14 +71,16 @@ std::vector<Sector> SectorsOf(ByteView file, ByteView stamp) {
 
 absl::Status Lost(const std::string& doing) { return absl::DataLossError(SystemError(doing).message()); }
 
-// Repeats the calls on one file that fail. It waits for about a second in all, so a dead disk holds up a start for long
-// only if it has many files.
+// Repeats the calls on one file that fail. It waits for about its patience in all, so a dead disk holds up a start for
+// long only if it has many files.
 class Retries {
  public:
+  explicit Retries(Patience patience = Patience::kLong) : longest_pause_(patience == Patience::kLong ? 1000ms : 4ms) {}
+
   bool Until(auto&& succeeds) {
     if (succeeds()) return true;
     bool has_succeeded = succeeds();
-    for (; !has_succeeded && errno != ENOENT && errno != EACCES && pause_ < 1s; has_succeeded = succeeds())
+    for (; !has_succeeded && errno != ENOENT && errno != EACCES && pause_ < longest_pause_; has_succeeded = succeeds())
       std::this_thread::sleep_for(std::exchange(pause_, 2 * pause_));
     return has_succeeded;
   }
@@ -90,6 +93,7 @@ class Retries {
   }
 
  private:
+  const Duration longest_pause_;
   Duration pause_ = 1ms;
 };
 
@@ -111,13 +115,14 @@ absl::StatusOr<FileDescriptor> OpenToRead(const std::filesystem::path& path) {
 // So the cache is dropped, unless this very sync fails: it may then have the only copy of some messages.
 //
 // `unread_blocks` stays zero unless they are all that is wrong.
-absl::Status ReadSynced(const std::filesystem::path& path, const TakePiece& take, size_t& unread_blocks) {
+absl::Status ReadSynced(const std::filesystem::path& path, const TakePiece& take, Patience patience,
+                        size_t& unread_blocks) {
   const absl::StatusOr<FileDescriptor> file = OpenToRead(path);
   if (!file.ok()) return file.status();
   const bool is_synced = fdatasync(file->get()) == 0;
   absl::Status status = is_synced ? absl::OkStatus() : Lost("sync " + path.string());
   if (is_synced) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
-  Retries retries;
+  Retries retries(patience);
   struct stat facts {};
   if (!retries.Until([&] { return fstat(file->get(), &facts) == 0; })) return Lost("read " + path.string());
   Bytes piece;
@@ -139,10 +144,32 @@ absl::Status JudgeLackOfParity(const std::filesystem::path& path, bool was_synce
   return absl::DataLossError(path.string() + " has lost its end");
 }
 
-std::optional<ParityBlocks::Label> ReadLabel(const std::filesystem::path& path, int file, Retries& retries) {
+struct Identity {
+  std::optional<PlaceInWal> place;
+  absl::Status unread;
+  std::set<size_t> unread_blocks;
+};
+
+// Any sector tells. It looks at doubling distances, so that damage to the first ones does not hide the file.
+Identity Identify(const std::filesystem::path& path, int file, Patience patience) {
+  Identity identity;
+  Retries retries(patience);
+  const auto read = [&](size_t at, std::span<uint8_t> bytes) {
+    if (retries.Read(file, at, bytes)) return true;
+    identity.unread_blocks.insert(at / kBlockSize);
+    return false;
+  };
+  for (size_t at = 0; at < WalFile::kSize; at = std::max(2 * at, kSectorSize)) {
+    Bytes found(kStampSize);
+    if (!read(at, found)) identity.unread = Lost("read " + path.string());
+    PlaceInWal place;
+    Decoder{found}(place.segment, place.offset);
+    if (found == Stamp(SaltOf(path), place)) return {place};
+  }
   Bytes last(ParityBlocks::kSize);
-  ReadAround(kParityOffset, last, std::bind_front(&Retries::Read, &retries, file));
-  return ParityBlocks(SaltOf(path), last).label();
+  for (size_t at = 0; at < last.size(); at += kBlockSize) read(kParityOffset + at, {&last[at], kBlockSize});
+  if (const auto label = ParityBlocks(SaltOf(path), last).label()) return {label->place};
+  return identity;
 }
 
 // It ends with the last sector that bears the stamp.
@@ -157,6 +184,34 @@ Bytes StreamIn(ByteView file, ByteView stamp) {
     Append(stream, sector.subspan(kStampSize));
   }
   return stream;
+}
+
+struct MendedStream {
+  absl::Status status;  // of the reading
+  size_t unread_blocks = 0;
+  Bytes stream;
+  ParityBlocks::Outcome outcome;
+  bool has_parity = false;
+  bool has_end = false;
+  bool lacks_nothing = false;  // though some block was not read
+};
+
+MendedStream ReadAndMend(const std::filesystem::path& path, ByteView stamp, Patience patience) {
+  MendedStream read;
+  Bytes file;
+  file.reserve(WalFile::kSize);
+  read.status = ReadSynced(path, std::bind_front(&hitless::Append, std::ref(file)), patience, read.unread_blocks);
+  read.stream = StreamIn(file, stamp);
+  const ParityBlocks parity(SaltOf(path), ByteView(file).subspan(std::min(kParityOffset, file.size())));
+  const std::vector<Sector> sectors = SectorsOf(file, stamp);
+  read.outcome =
+      parity.Mend(read.stream, [&](size_t offset) { return std::span(sectors).subspan(offset / kBytesPerSector); });
+  read.has_parity = parity.label().has_value();
+  read.has_end = parity.are_both_sound() && read.stream.size() >= parity.latest_size();
+  // With one parity unread, a second bad block could hide the last sync.
+  read.lacks_nothing =
+      read.unread_blocks > 0 && read.outcome.has_all && (read.unread_blocks == 1 || parity.are_both_sound());
+  return read;
 }
 
 // The next segment builds on this block, so the parity must be free for another. If the disk refuses, the next
@@ -192,9 +247,9 @@ std::filesystem::path RevokedPath(std::filesystem::path path) { return path.repl
 
 std::filesystem::path SyncedMarkPath(std::filesystem::path path) { return path.replace_extension(".synced"); }
 
-absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take) {
+absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take, Patience patience) {
   size_t unread_blocks = 0;
-  return ReadSynced(path, take, unread_blocks);
+  return ReadSynced(path, take, patience, unread_blocks);
 }
 
 bool IsFilled(const std::filesystem::path& path) {
@@ -229,56 +284,41 @@ absl::Status Prime(const std::filesystem::path& path) {
   return absl::OkStatus();
 }
 
-// Any sector tells. It looks at doubling distances, so that damage to the first ones does not hide the file.
+// A file that is in use says its place in three blocks, so a single bad one is not worth waiting for.
 absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem::path& path) {
   const absl::StatusOr<FileDescriptor> file = OpenToRead(path);
   if (!file.ok()) return file.status();
-  absl::Status unread;
-  Retries retries;
-  for (size_t at = 0; at < WalFile::kSize; at = std::max(2 * at, kSectorSize)) {
-    Bytes found(kStampSize);
-    if (!retries.Read(file->get(), at, found)) unread = Lost("read " + path.string());
-    PlaceInWal place;
-    Decoder{found}(place.segment, place.offset);
-    if (found == Stamp(SaltOf(path), place)) return place;
-  }
-  if (const auto label = ReadLabel(path, file->get(), retries)) return label->place;
-  unread.Update(JudgeLackOfParity(path));
-  if (!unread.ok()) return unread;
+  Identity identity = Identify(path, file->get(), Patience::kShort);
+  if (identity.unread_blocks.size() > 1) identity = Identify(path, file->get(), Patience::kLong);
+  if (identity.place) return identity.place;
+  identity.unread.Update(JudgeLackOfParity(path));
+  if (!identity.unread.ok()) return identity.unread;
   return std::nullopt;
 }
 
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
                          bool was_synced, const TakePiece& take, EventLog& log, bool& has_end) {
-  Bytes file;
-  file.reserve(WalFile::kSize);
-  size_t unread_blocks = 0;
-  absl::Status status = ReadSynced(path, std::bind_front(&hitless::Append, std::ref(file)), unread_blocks);
   const Bytes stamp = Stamp(SaltOf(path), place);
-  Bytes stream = StreamIn(file, stamp);
-  const ParityBlocks parity(SaltOf(path), ByteView(file).subspan(std::min(kParityOffset, file.size())));
-  const std::vector<Sector> sectors = SectorsOf(file, stamp);
-  const ParityBlocks::Outcome outcome =
-      parity.Mend(stream, [&](size_t offset) { return std::span(sectors).subspan(offset / kBytesPerSector); });
-  has_end = parity.are_both_sound() && stream.size() >= parity.latest_size();
-  if (!parity.label() && !size) status.Update(JudgeLackOfParity(path, was_synced));
-  if (outcome.has_lost)
+  MendedStream read = ReadAndMend(path, stamp, Patience::kShort);
+  if (read.unread_blocks > 0 && !read.lacks_nothing) read = ReadAndMend(path, stamp, Patience::kLong);
+  has_end = read.has_end;
+  absl::Status status = read.status;
+  if (!read.has_parity && !size) status.Update(JudgeLackOfParity(path, was_synced));
+  if (read.outcome.has_lost)
     status.Update(absl::DataLossError(path.string() + " has lost more than its parity can restore"));
-  // With one parity unread, a second bad block could hide the last sync.
-  const bool lacks_nothing = unread_blocks > 0 && outcome.has_all && (unread_blocks == 1 || parity.are_both_sound());
-  if (lacks_nothing) status = absl::OkStatus();
-  if (outcome.mended_block) WriteBack(path, stamp, stream, *outcome.mended_block);
-  if (outcome.mended_block || lacks_nothing) {
+  if (read.lacks_nothing) status = absl::OkStatus();
+  if (read.outcome.mended_block) WriteBack(path, stamp, read.stream, *read.outcome.mended_block);
+  if (read.outcome.mended_block || read.lacks_nothing) {
     log.Write(Severity::kWarning, "wal_mended",
               fmt::format("A block of {} was bad or unwritten, and its parity has made up for that. Check the disk, "
                           "unless the gateway died as it wrote.",
                           path.string()));
   }
-  take(ByteView(stream).first(std::min<uint64_t>(stream.size(), size.value_or(UINT64_MAX))));
+  take(ByteView(read.stream).first(std::min<uint64_t>(read.stream.size(), size.value_or(UINT64_MAX))));
   // A file is synced before the next is begun.
-  if (!status.ok() || !size || stream.size() >= *size) return status;
+  if (!status.ok() || !size || read.stream.size() >= *size) return status;
   return absl::DataLossError(
-      fmt::format("segment {} lacks {} bytes after {}", place.segment, *size - stream.size(), path.string()));
+      fmt::format("segment {} lacks {} bytes after {}", place.segment, *size - read.stream.size(), path.string()));
 }
 
 absl::StatusOr<WalFile> WalFile::Create(const std::filesystem::path& folder, PlaceInWal place) {

@@ -31,10 +31,14 @@ std::filesystem::path RevokedPath(std::filesystem::path path);
 // With an empty file of this name, version 2.0.1 said that the file's first sync had ended. The manifest does so now.
 std::filesystem::path SyncedMarkPath(std::filesystem::path path);
 
+// For an error to pass. The long one takes a second, which is more than some peers wait for a gateway that restarts.
+enum class Patience : uint8_t { kShort, kLong };
+
 // Syncs the file, and then hands over what the disk itself holds of it. A call that fails is tried again. The error is
 // FailedPrecondition if this process cannot open it, through no fault of the disk. It is DataLoss if some of it was not
 // read, or may not be on the disk: all that can be read is handed over even then, with zeros for the rest.
-absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take);
+absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take,
+                          Patience patience = Patience::kLong);
 
 // Nothing, if the file has not been written under its present name. The errors are those of ReadFromDisk().
 absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem::path& path);

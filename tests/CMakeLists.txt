@@ -14,3 +14,11 @@ add_dependencies(programs hitless hitless-relay relay_load
                  hitless-capture hitless-drill-application hitless-echo hitless-judge hitless-m3ua
                  hitless-exec hitless-lean-peer hitless-peer hitless-plain-relay hitless-rogue hitless-socket-peer
                  hitless-wire)
+
+# The preset of `make check` compiles fewer files as one, and so shows the includes that a file lacks. It is a whole
+# second build, for which a small machine has no time.
+if(cores GREATER_EQUAL 8)
+  add_test(NAME build_check COMMAND sh -c "cmake --preset check && cmake --build build/check"
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(build_check PROPERTIES PROCESSORS 16 COST 2000)
+endif()

@@ -1,5 +1,6 @@
 #include "cli/mate_capture.h"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
 
 #include <csignal>

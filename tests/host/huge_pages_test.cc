@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
+#include <algorithm>
 
 #include "base/bytes.h"
 

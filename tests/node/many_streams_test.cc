@@ -1,6 +1,7 @@
 // Associations that have used many of their streams, and so have large images.
 #include <gtest/gtest.h>
 
+#include "log/follower.h"
 #include "small_pair.h"
 
 namespace hitless::node {

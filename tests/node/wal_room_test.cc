@@ -1,4 +1,6 @@
 // The WAL never needs more room than it has.
+#include "log/follower.h"
+#include "log/snapshot_room.h"
 #include "replication/backlog_watch.h"
 #include "two_disks_fixture.h"
 

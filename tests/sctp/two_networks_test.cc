@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "support/engine_test.h"
+#include "wire/asconf.h"
 
 namespace hitless::sctp::testing {
 namespace {

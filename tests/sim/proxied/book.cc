@@ -1,5 +1,7 @@
 #include "proxied/book.h"
 
+#include <utility>
+
 namespace hitless::sim {
 
 Conversation ProxyBook::Begin(Talk talk) {

@@ -57,7 +57,7 @@ void Descendants::OnEnded(Instant now, pid_t number) {
 // Programs end their helpers with a few signals as a matter of course, and a shell's commands fail as often.
 bool Descendants::IsDeath(const Process& process) const {
   constexpr int kOrdinary[] = {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGALRM};
-  if (!process.status) return needs_proof_ || process.has_library;
+  if (!process.status) return process.has_library || (needs_proof_ && process.parent != 0);
   const int status = *process.status;
   if (WIFSIGNALED(status)) return needs_proof_ || std::ranges::count(kOrdinary, WTERMSIG(status)) == 0;
   return needs_proof_ && WEXITSTATUS(status) != 0 && is_caller_(process.parent);
@@ -74,7 +74,8 @@ void Descendants::Judge(pid_t number, Process& process) {
 bool Descendants::TakeDeath(Instant now) {
   std::erase_if(unexplained_, [&](pid_t number) {
     Process& process = processes_.at(number);
-    if (now < process.ended_at + (process.has_library ? kOwnWordWithin : kParentsWordWithin)) return false;
+    const bool needs_parents_word = !process.has_library && process.parent != 0;
+    if (now < process.ended_at + (needs_parents_word ? kParentsWordWithin : kOwnWordWithin)) return false;
     has_death_ |= IsDeath(process);
     return process.is_settled = true;
   });

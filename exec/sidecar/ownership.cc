@@ -250,7 +250,9 @@ void Ownership::OnProgramEnded(Parted parted) {
 void Ownership::BeginSettling(Parted parted) {
   Pause();
   context_.commons.muted = true;
-  for (Socket& socket : context_.sockets.all()) context_.outflow.Drain(socket);
+  for (Socket& socket : context_.sockets.all()) {
+    if (!socket.slot.accepting) context_.outflow.Drain(socket);  // Without its plug, that would poll writable.
+  }
   context_.commits.Conclude(parted);
   context_.outflow.SetFailuresAside();
   context_.succession.Enter(Settling(context_.now, /*is_told=*/context_.succession.Is<Draining>()));

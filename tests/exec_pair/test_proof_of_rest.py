@@ -43,6 +43,7 @@ RESTS = {
     "copy of an epoll": "first = epoll(ours); select.epoll.fromfd(os.dup(first.fileno())).poll()",
     "helper that succeeds": "os.system('false; true'); ours.recv(1)",
     "helper without the library": "import subprocess; subprocess.run('/bin/true', env={}); ours.recv(1)",
+    "commands without the library": "[os.system('exec env -i /bin/true') for _ in range(30)]; ours.recv(1)",
     "child that succeeds": "signal.signal(signal.SIGCHLD, signal.SIG_IGN); os.fork() or os._exit(0); ours.recv(1)",
 }
 HELPERS = {

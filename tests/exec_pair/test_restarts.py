@@ -51,3 +51,16 @@ def test_a_replay_is_finished_and_kept_from_a_peer_that_restarts_during_it(run, 
     second.tell()
     assert second.await_saying("read", 3 + len(unread)) == [each.hex() for each in (UP, ACTIVE, *unread, ACTIVE)]
     assert eventually(lambda: peer.got) == [ACTIVE_ACK]
+
+
+def test_a_listening_socket_does_not_turn_writable_at_a_restart(run):
+    text = """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+door = listening(); say("ready"); signal.sigwait([signal.SIGTERM])
+say("writable", len(select.select([], [door], [], 0)[1]))
+"""
+    program = run(text, "--stop-within", 20)
+    program.await_saying("ready")
+    program.await_turn()
+    program.stop()
+    assert program.said("writable") == ["0"]

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 
+import pytest
 from rig import eventually
 from spared_fleet import SparedFleet
 
@@ -84,6 +85,25 @@ def test_a_replaced_machine_hands_in_those_that_only_it_has(folder):
         fleet.power_on(("pair0", "b"))
         eventually(lambda: _files(folder / "pair0/a") == _files(folder / "spare0") == sole, 30)
         eventually(lambda: not _files(folder / "pair0/b"), 30)
+    finally:
+        fleet.close()
+
+
+@pytest.mark.xfail(shows="the export passes for whole")
+def test_an_export_fails_if_a_machine_that_was_given_up_had_the_only_copies(folder):
+    fleet = _make_fleet(folder, spares=0)
+    try:
+        fleet.start()
+        survivor = fleet.gateways["pair0", "b"]
+        fleet.power_off(("pair0", "b"))
+        _read_and_die(fleet)
+        eventually(lambda: _files(folder / "pair0/a"))
+        fleet.power_off(("pair0", "a"))
+        fleet.power_on(("pair0", "b"))
+        eventually(lambda: survivor.status().get("spools_wait_for") == ["a"], 40)
+        survivor.host.shell(f"hitless spool give-up a --config {survivor.config}")
+        command = "hitless", "mailbox", "export", "--retained", "-a", "app", "--config", survivor.config
+        assert survivor.host.run(*command).returncode != 0, "the export passes for whole"
     finally:
         fleet.close()
 

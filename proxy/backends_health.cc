@@ -52,6 +52,8 @@ void Backends::OnFinding(Backend& backend, HealthCheck::Finding finding) {
       break;
   }
   backend.check.NoteLoss(now_);
+  has_news_ = true;
+  if (backend.legs != 0 && (finding != kEnded || !backend.check.was_brief())) readers_.Doubt();
   readers_.OnDeathOf(backend.id());
 }
 

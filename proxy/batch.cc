@@ -5,8 +5,8 @@
 namespace hitless::proxy {
 
 // The contexts of dials are odd, or have the highest bit. Those of Listeners are small.
-Batch::Batch(client::Core& core, Random& random)
-    : core_(core), last_barrier_(random.Next() >> 4 << 1 | uint64_t{1} << 62) {}
+Batch::Batch(client::Core& core, Random& random, const FormatLevel& format)
+    : core_(core), format_(format), last_barrier_(random.Next() >> 4 << 1 | uint64_t{1} << 62) {}
 
 uint64_t Batch::RaiseBarrier() {
   // A pool holds no dials.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/format_level.h"
 #include "core/core.h"
 
 namespace hitless::proxy {
@@ -29,9 +30,11 @@ class Batch {
     bool aborts = false;
   };
 
-  Batch(client::Core& core, Random& random);
+  Batch(client::Core& core, Random& random, const FormatLevel& format);
   virtual ~Batch() = default;
 
+  // Below k3_1, the proxy of 3.0.0 may take over. It passes over the kinds and the fields that it does not know.
+  FormatLevel format() const { return format_; }
   // One more message, and a few entries, still fit a batch that is not full.
   bool is_full() const;
   // After false, the core gives a Writable event.
@@ -83,6 +86,7 @@ class Batch {
   bool has_commit() const;
 
   client::Core& core_;
+  const FormatLevel& format_;
   std::vector<client::Progress> progress_;
   std::vector<client::Outgoing> sends_;
   std::vector<client::Event> sent_;  // It holds their payloads.

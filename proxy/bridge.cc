@@ -93,7 +93,7 @@ void Bridge::OnEvent(Association leg_id, client::Event event) {
   } else if (const auto* const down = event.As<client::Down>()) {
     leg.ended_at = shared_.now;
     if (&leg == &backend_) {
-      succession_.SetMoving(true);
+      if (ending_ == Ending::kNone) succession_.SetMoving(true);
       CountAtBackend();
       if (leg.closed_by == Ending::kNone) shared_.backends.OnLegEndedBy(*placement_.backend(), *down, leg.opened_at);
     }
@@ -264,8 +264,8 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
 
 // A radio node's Reset must follow all that its former core has sent, so its move would gain nothing.
 bool Bridge::MayPark(const client::Message& message) {
-  return succession_.is_moving() && !WhyNoMove() && !exec::IsRan(succession_.ProtocolOf(message)) &&
-         !Lacks(HasRoomInTable());
+  return succession_.is_moving() && shared_.batch.format() >= FormatLevel::k3_1 && !WhyNoMove() &&
+         !exec::IsRan(succession_.ProtocolOf(message)) && !Lacks(HasRoomInTable());
 }
 
 void Bridge::GiveParked() {

@@ -165,6 +165,8 @@ class Bridge final : private Succession::Ends {
   void WatchBackend();
   void Leave(Leaving leaving);
   bool HasSettled();
+  bool LooksLikeClose() const;
+  bool IsVouchedFor() const;
   void OnBackendGone();
   void EndReader(bool may_read_on);
   void CountAtBackend();

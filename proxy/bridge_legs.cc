@@ -88,7 +88,12 @@ bool Bridge::HasSettled() {
     return false;
   }
   if (leaving_ == Leaving::kAsked && backend_.end->reason == client::CloseReason::kShutdown) return true;
-  return IsPast(*backend_.ended_at + kEndSettlesWithin);
+  if (!IsPast(*backend_.ended_at + kEndSettlesWithin)) return false;
+  if (ending_ != exec::Ending::kNone || WhyNoMove() || !IsVouchedFor()) return true;
+  // A backend that has stopped listening is about to exit. Nobody waits for a peer that will probably be closed.
+  if (succession_.is_moving()) placement_.backend()->check.Confirm(shared_.now);
+  succession_.SetMoving(false);
+  return IsPast(*backend_.ended_at + shared_.settings.dead_after);
 }
 
 const char* Bridge::WhyNoMove() const {
@@ -96,21 +101,30 @@ const char* Bridge::WhyNoMove() const {
   return is_used_ ? succession_.WhyNoMove() : nullptr;
 }
 
-// A kernel ends the associations of a killed process as if that had closed them. So both get the same treatment: a peer
-// that can be moved is moved, and a backend that means its close will repeat it. Any other peer is closed, and the
-// check chooses only the manner.
-void Bridge::OnBackendGone() {
+// A kernel ends the associations of a killed process as if that had closed them, but it ends the check's too.
+bool Bridge::LooksLikeClose() const {
   using enum client::CloseReason;
   const auto [reason, abort_cause] = *backend_.end;
+  return leaving_ == Leaving::kNo && (reason == kShutdown || (reason == kPeerAborted && abort_cause != 0)) &&
+         placement_.backend()->check.lost_at() + kSameDeathWithin < *backend_.ended_at;
+}
+
+// A peer that could be moved is closed only on proof: the check's association is older than the leg, and outlasts it
+// for as long as the network may delay its end. Without that proof, a backend that means its close must repeat it.
+bool Bridge::IsVouchedFor() const {
+  return peer_.is_up() && LooksLikeClose() && placement_.backend()->check.HasStoodSince(backend_.id);
+}
+
+void Bridge::OnBackendGone() {
+  using enum client::CloseReason;
+  const client::CloseReason reason = backend_.end->reason;
   if (leaving_ != Leaving::kAsked) ++moves_;
   const char* const objection = WhyNoMove();
-  const bool is_over = ending_ != exec::Ending::kNone || objection;
-  const bool is_close = leaving_ == Leaving::kNo &&
-                        (reason == kShutdown || (reason == kPeerAborted && !WasForgotten(reason, abort_cause))) &&
-                        placement_.backend()->check.lost_at() + kSameDeathWithin < *backend_.ended_at;
+  const bool is_close = objection ? LooksLikeClose() : IsVouchedFor();
+  const bool is_over = ending_ != exec::Ending::kNone || objection || is_close;
   // A program's own abort discards what it has not read. One that we leave may hang, or be stopped next.
   if (reader_) EndReader(is_over && leaving_ == Leaving::kNo && (reason == kShutdown || reason == kApplicationAborted));
-  if (objection && is_close && ending_ == exec::Ending::kNone)
+  if (is_close && ending_ == exec::Ending::kNone)
     ending_ = reason == kShutdown ? exec::Ending::kShutdown : exec::Ending::kAbort;
   backend_ = {};
   barrier_ = 0;

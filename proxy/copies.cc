@@ -2,8 +2,11 @@
 
 namespace hitless::proxy {
 
-Copies::Copies(client::Core& core, Random& random, Clock& clock, Readers& readers, Position position)
+Copies::Copies(client::Core& core, Random& random, const FormatLevel& format, Clock& clock, Readers& readers,
+               Position position)
     : core_(core),
+      random_(random),
+      format_(format),
       clock_(clock),
       readers_(readers),
       run_(position.run != 0 ? position.run : static_cast<uint32_t>(random.Next() | 1)),
@@ -47,6 +50,13 @@ void Copies::Send(int64_t time, mailbox::Retention change) {
   unanswered_bytes_ += unanswered_.emplace_back(Request{core_.SetAside(encoded), encoded.size()}).bytes;
 }
 
+// A successor of version 3.0.0 knows no holds, and would release a lost reader's copies. An ended run stays whole.
+void Copies::EndRun(int64_t time) {
+  run_ = static_cast<uint32_t>(random_.Next() | 1);
+  reads_ = 0;
+  Send(time, {.holds = readers_.holds()});
+}
+
 void Copies::PollRoom() {
   for (; !unanswered_.empty(); unanswered_.pop_front()) {
     const client::Status status = core_.SetAsideOutcome(unanswered_.front().number);
@@ -80,13 +90,16 @@ bool Copies::Save(bool is_new_second, int64_t time) {
   mailbox::Retention change;
   const std::optional<mailbox::BlockNotes> verdicts = readers_.TakeVerdicts();
   if (verdicts) mailbox::AddToBlock(change.lasting_block, time, *verdicts);
-  if ((is_new_second && is_in_use) || (verdicts && !verdicts->lost_readers.empty())) {
+  const bool has_loss = verdicts && !verdicts->lost_readers.empty();
+  const bool is_first = !std::exchange(has_spoken_, true);  // A new primary knows no holds.
+  if (((is_new_second || is_first) && is_in_use) || has_loss) {
     change.released_before = now - std::min(now, ring);
     change.holds = readers_.holds();
     ReturnShares(change.released_before);
   }
   const bool has_news = !block_.empty() || change.holds || verdicts;
   if (has_news) Send(time, std::move(change));
+  if (has_loss && format_ < FormatLevel::k3_1) EndRun(time);
   return has_news || is_new_second;
 }
 

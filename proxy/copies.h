@@ -25,7 +25,8 @@ class Copies {
 
   static constexpr size_t kShareBeyondRoom = 64 * kMiB;
 
-  Copies(client::Core& core, Random& random, Clock& clock, Readers& readers, Position position);
+  Copies(client::Core& core, Random& random, const FormatLevel& format, Clock& clock, Readers& readers,
+         Position position);
 
   bool HasRoomFor(const std::string& backend) const;
   void Add(const mailbox::RetainedMessage& message, const Readers::Reader& reader, int64_t time);
@@ -45,10 +46,13 @@ class Copies {
   };
 
   void Send(int64_t time, mailbox::Retention change);
+  void EndRun(int64_t time);
   void PollRoom();
   void ReturnShares(Second released_before);
 
   client::Core& core_;
+  Random& random_;
+  const FormatLevel& format_;
   Clock& clock_;
   Readers& readers_;
   uint32_t run_;
@@ -58,6 +62,7 @@ class Copies {
   mailbox::BlockNotes notes_;
   std::deque<Request> unanswered_;
   size_t unanswered_bytes_ = 0;
+  bool has_spoken_ = false;
   bool is_pair_full_ = false;
   std::map<std::string, Share> shares_;  // by backend, while the pair is full
 };

@@ -51,9 +51,11 @@ Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration 
 
 Association HealthCheck::OnUp(Instant now, Association association) {
   context_ = 0;
-  opened_at_ = now;
   wanted_at_ = kNever;
-  return std::exchange(association_, association);
+  if (association_ != 0) return association;
+  association_ = association;
+  opened_at_ = now;
+  return 0;
 }
 
 HealthCheck::Finding HealthCheck::OnAnswered(Instant now, client::Answer answer) {

@@ -8,8 +8,8 @@ namespace hitless::proxy {
 // Watches one backend through an association that carries nothing. A handshake shows that the backend listens. The
 // association then stays open, so a backend that dies ends it, or leaves its heartbeats unanswered.
 //
-// Some servers end if an association is closed before they have accepted it. So a further handshake's association is
-// not closed, but takes the place of the former.
+// Some servers end if an association is closed before they have accepted it. So it does not close a further
+// handshake's association itself.
 class HealthCheck {
  public:
   enum class Finding : uint8_t {
@@ -39,6 +39,7 @@ class HealthCheck {
   bool Awaits(uint64_t context) const { return context != 0 && context == context_; }
   Association association() const { return association_; }
   bool HasStoodSince(Association leg) const { return association_ != 0 && association_ < leg; }
+  bool was_brief() const { return was_brief_; }
   Instant lost_at() const { return lost_at_; }  // the last sign that the backend's process had gone
   void NoteLoss(Instant now) { lost_at_ = now; }
 

@@ -29,11 +29,12 @@ void Instance::BeginAnew() {
   core_.emplace(options_, static_cast<client::Transport&>(*this), random_);
 }
 
-Instant Instance::Turn(Instant now, int64_t time, bool is_beside_primary) {
+Instant Instance::Turn(Instant now, int64_t time, bool is_beside_primary, FormatLevel format) {
   constexpr Duration kLongestStep = 250ms;
   awake_ += std::min(now - std::exchange(last_turn_, now).value_or(now), kLongestStep);
   if (std::exchange(is_beside_primary_, is_beside_primary) && !is_beside_primary) BeginAnew();
   if (owes_dial_) Dial(kMate);
+  format_ = format;
 
   core_->WatchSilence(now);
   Instant due = kNever;
@@ -59,8 +60,8 @@ bool Instance::Receive(int64_t time) {
   const auto resumed =
       std::ranges::find_if(events, [](const auto& each) { return each.template As<client::Resumed>(); });
   if (resumed != events.end()) {
-    pool_ = std::make_unique<Pool>(Pool::Host{settings_, *core_, random_, log_, counters_}, awake_, time, table_limit_,
-                                   std::get<client::Resumed>(std::move(resumed->what)));
+    pool_ = std::make_unique<Pool>(Pool::Host{settings_, *core_, random_, log_, counters_, format_}, awake_, time,
+                                   table_limit_, std::get<client::Resumed>(std::move(resumed->what)));
     events = {resumed + 1, events.end()};
   }
   if (pool_) pool_->OnEvents(awake_, time, events);

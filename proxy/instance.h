@@ -19,7 +19,7 @@ class Instance final : private client::Transport {
 
   client::Core& core() { return *core_; }
   // `time` is in seconds since 1970. Returns when it wants the next, though nothing arrives.
-  Instant Turn(Instant now, int64_t time, bool is_beside_primary);
+  Instant Turn(Instant now, int64_t time, bool is_beside_primary, FormatLevel format);
 
   void Reconfigure(PoolSettings settings);
   // `done` is told the objection or, once the command would survive a takeover, nothing.
@@ -60,6 +60,7 @@ class Instance final : private client::Transport {
   std::vector<client::Event> events_;
   std::deque<OpenCommand> commands_;
   size_t table_limit_ = TableBudget{}.limit;
+  FormatLevel format_ = kOldestFormat;
   bool is_beside_primary_ = false;
   bool owes_dial_ = false;  // to the mate
   std::optional<Instant> last_turn_;

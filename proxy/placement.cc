@@ -44,6 +44,7 @@ bool Placement::is_misplaced() const {
 
 void Placement::Count(bool stays, size_t owed_bytes) {
   if (!backend_) return;
+  if (shared_.settings.balance == Balance::kSpread) is_changed_ |= std::exchange(follows_others, false);
   const Counted before = std::exchange(counted_, {stays, stays && goes_together(), owed_bytes});
   backend_->legs += size_t{counted_.leg} - size_t{before.leg};
   backend_->legs_together += size_t{counted_.leg_together} - size_t{before.leg_together};

@@ -32,8 +32,10 @@ Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, clie
               clock_,        host.log,    host.counters, batch_,
               budget_,       backends_,   listing_,      readers_,
               copies_,       placements_, successions_} {
+  readers_.doubted_through = checkpoint_.doubted_through;
   resumed.table.Compact();
   Load(resumed.table);
+  readers_.CloseUninherited();
   backends_.Reconfigure();
   for (const client::Up& up : resumed.associations) {
     if (const auto slot = slots_.find(up.association); slot != slots_.end())
@@ -253,6 +255,7 @@ Instant Pool::Decide() {
   const bool listens_anew = listeners_.Step(now_, backends_.takes_peers());
   if (copies_.Save(is_new_second, time_) || listens_anew) {
     checkpoint_.copies = copies_.position();
+    checkpoint_.doubted_through = readers_.doubted_through;
     batch_.SetCheckpoint(checkpoint_);
   }
   return backends_.has_news() || !readers_.is_stored() ? now_

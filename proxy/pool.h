@@ -16,6 +16,7 @@ class Pool {
     Random& random;
     EventLog& log;
     Counters& counters;
+    const FormatLevel& format;
   };
 
   Pool(const Host& host, Instant now, int64_t time, size_t table_limit, client::Resumed resumed);
@@ -38,8 +39,9 @@ class Pool {
   struct Checkpoint {
     Copies::Position copies;
     std::vector<uint16_t> listening;  // ports
+    Second doubted_through = 0;       // see Readers
 
-    static void Fields(auto& self, auto&& visit) { visit(self.copies, self.listening); }
+    static void Fields(auto& self, auto&& visit) { visit(self.copies, self.listening, Appended(self.doubted_through)); }
   };
   struct Slot {
     std::unique_ptr<Bridge> bridge;
@@ -71,12 +73,12 @@ class Pool {
   Host host_;
   Instant now_;
   int64_t time_;
-  Batch batch_{host_.core, host_.random};
+  Batch batch_{host_.core, host_.random, host_.format};
   TableBudget budget_;
   Checkpoint checkpoint_;
   Clock clock_{now_, checkpoint_.copies.second};
   Readers readers_{host_.settings, batch_, clock_};
-  Copies copies_{host_.core, host_.random, clock_, readers_, checkpoint_.copies};
+  Copies copies_{host_.core, host_.random, host_.format, clock_, readers_, checkpoint_.copies};
   Backends backends_{host_.settings, now_, batch_, readers_, host_.log};
   SourcePorts source_ports_{host_.settings, batch_};
   Listing listing_{host_.core, batch_, budget_, host_.counters, host_.log};

@@ -2,6 +2,23 @@
 
 namespace hitless::proxy {
 
+namespace {
+
+// The kernel of a killed program acknowledges and discards what comes on a leg, until its own sends there are
+// acknowledged. It may retransmit those only after RTO.Max (RFC 9260, 16).
+constexpr Duration kDeadLegLingersFor = 60s;
+
+}  // namespace
+
+// A death is noticed only after `dead_after`, and that must not count against `retain_for`.
+Second Readers::ring_seconds() const {
+  const bool is_in_doubt = clock_.second() < doubted_through;
+  const Duration kept_for = std::max(settings_.retain_for, is_in_doubt ? kDeadLegLingersFor : 0s);
+  return SecondsIn(kept_for + settings_.dead_after) + Unread::kReadInTime;
+}
+
+void Readers::Doubt() { doubted_through = clock_.second() + SecondsIn(kDeadLegLingersFor + settings_.dead_after); }
+
 void Readers::Load(Record record) {
   clock_.RunThrough(clock_.second());
   readers_[record.leg].record = std::move(record);
@@ -22,6 +39,12 @@ Readers::Reader& Readers::Inherit(Association leg, const std::string& backend) {
   reader.unread.Inherit({record.holds ? std::min(record.from, lately) : lately, now},
                         /*is_late=*/record.holds && record.from < lately);
   return reader;
+}
+
+void Readers::CloseUninherited() {
+  for (auto& [leg, reader] : readers_) {
+    if (reader.record.state == State::kOpen && reader.unread.is_empty()) Close(reader);
+  }
 }
 
 void Readers::OnSent(Reader& reader, size_t bytes) {

@@ -50,12 +50,15 @@ class Readers {
   Readers(const PoolSettings& settings, Batch& batch, Clock& clock)
       : settings_(settings), batch_(batch), clock_(clock) {}
 
-  // A death is noticed only after `dead_after`, and that must not count against `retain_for`.
-  Second ring_seconds() const { return SecondsIn(settings_.retain_for + settings_.dead_after) + Unread::kReadInTime; }
+  Second ring_seconds() const;
+  // A backend's process may have gone, though its legs have not ended.
+  void Doubt();
+  Second doubted_through = 0;  // It is part of the checkpoint.
 
   void Load(Record record);
   Reader& Open(Association leg, const std::string& backend);
-  Reader& Inherit(Association leg, const std::string& backend);               // of a predecessor, after the last Load
+  Reader& Inherit(Association leg, const std::string& backend);  // of a predecessor, after the last Load
+  void CloseUninherited();                                       // A proxy of version 3.0.0 has seen those end.
   void OnCopied(Reader& reader) { reader.unread.OnCopied(clock_.second()); }  // ahead of that message's OnSent
   void OnSent(Reader& reader, size_t bytes);
   // Whether its window is known from after the last send was acknowledged. Ask again until it is.

@@ -251,11 +251,13 @@ bool Succession::EndsWithAssociation(const client::Message& message, bool is_for
 }
 
 void Succession::SetMoving(bool is_moving) {
-  if (is_moving && shared_.moving.empty()) shared_.progressed_at = shared_.now;
-  if (is_moving && shared_.moving.insert(this).second) shared_.order.Add(*this, transcript_);
-  if (is_moving || shared_.moving.erase(this) == 0) return;
-  shared_.progressed_at = shared_.now;
-  if (shared_.moving.empty()) shared_.order = {};
+  is_moving_ = is_moving;
+  if (!is_moving) {
+    if (shared_.moving.erase(this) != 0 && shared_.moving.empty()) shared_.order = {};
+  } else if (transcript_.HasSession() && !exec::IsRan(transcript_.protocol()) && shared_.moving.insert(this).second) {
+    if (shared_.moving.size() == 1) shared_.progressed_at = shared_.now;
+    shared_.order.Add(*this, transcript_);
+  }
 }
 
 const exec::Replay* Succession::begun_replay() const { return replay_ && ends_.has_backend() ? &*replay_ : nullptr; }
@@ -321,8 +323,12 @@ void Succession::BeginMove() {
   }
 }
 
+void Succession::NoteProgress() {
+  if (shared_.moving.contains(this)) shared_.progressed_at = shared_.now;
+}
+
 void Succession::OnBackendUp() {
-  if (is_moving()) shared_.progressed_at = shared_.now;
+  NoteProgress();
   if (!replay_) SetMoving(false);
 }
 
@@ -411,17 +417,18 @@ void Succession::Step() {
   const Instant opened_at = std::max(ends_.backend_opened_at(), replay_freed_at_);
   const bool is_held_back = shared_.order.HoldsBack(*this, transcript_, shared_.moving) &&
                             !ends_.IsPast(std::max(opened_at, shared_.progressed_at) + shared_.settings.dead_after / 2);
-  if (is_held_back) ends_.WakeAt(shared_.now + kOthersStepWithin);
+  if (is_held_back) ends_.WakeAt((held_back_at_ = shared_.now) + kOthersStepWithin);
   if (replay_->has_due() && !is_held_back && ends_.HasRoomToBackend()) {
     for (exec::Letter& letter : replay_->TakeDue()) ends_.SendOwnToBackend(std::move(letter));
     is_changed_ = true;
   }
   if (!released_at_ && (!replay_->done() || replay_->has_due())) {
-    if (ends_.IsPast(std::max(opened_at, shared_.progressed_at) + 2 * shared_.settings.dead_after))
+    if (ends_.IsPast(std::max(opened_at, held_back_at_) + 2 * shared_.settings.dead_after))
       ends_.GiveUp("its new backend has not answered the opening exchange");
     return;
   }
   if (!released_at_ && AwaitsWatchdog()) return;
+  if (!replayed_at_) NoteProgress();
   if (!probed_at_) SetMoving(false);
   const bool has_room = ends_.has_peer() && ends_.HasRoomToPeer();
   replayed_at_ = replayed_at_.value_or(shared_.now);

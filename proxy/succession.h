@@ -25,7 +25,9 @@ class Succession {
     const PoolSettings& settings;
     const Instant& now;
     Batch& batch;
-    absl::flat_hash_set<Succession*> moving;    // Each has lost one backend, and is not ready on the next.
+    // Those for which others may have to wait. Each has lost a backend with a session open, and is not ready on the
+    // next.
+    absl::flat_hash_set<Succession*> moving;
     exec::RegistrationOrder<Succession> order;  // of their replays
     Instant progressed_at = kLongAgo;           // when one of those last got a leg, or finished its replay
     uint64_t moment = 0;                        // see exec::Seniority
@@ -106,7 +108,7 @@ class Succession {
   void OnBackendUp();
   void Step();
   void SetMoving(bool is_moving);
-  bool is_moving() const { return shared_.moving.contains(this); }
+  bool is_moving() const { return is_moving_; }
   bool is_replaying() const { return replay_ && !released_at_; }  // The peer's messages must wait.
   const exec::Replay* begun_replay() const;                       // to the next backend
 
@@ -121,6 +123,7 @@ class Succession {
   void SendToPeer(std::vector<exec::Letter> letters);
   bool IsNeedlessAnswer(const client::Message& message);
   bool AwaitsWatchdog();
+  void NoteProgress();
   void EndProbe();
   void OnRejected();
   bool Defer(const client::Message& news);  // Returns false if it cannot.
@@ -161,7 +164,9 @@ class Succession {
   std::multiset<uint32_t> audited_;     // destinations, until the backend has answered
   Instant swallowed_at_ = kLongAgo;     // by the replay
   uint32_t watchdogs_ = 0;              // that it has answered
-  bool was_rejected_ = false;           // The last replay was.
+  bool is_moving_ = false;
+  Instant held_back_at_ = kLongAgo;  // last, behind the replay of another
+  bool was_rejected_ = false;        // The last replay was.
   bool is_replay_held_ = false;
   Instant replay_freed_at_ = kLongAgo;
   std::optional<client::Ticket> last_sends_in_;  // to the peer: the first commit from that ticket on

@@ -76,7 +76,62 @@ TEST_F(Bridges, PeersMoveIfTheBackendIsBackAtOnceAndTheEndOfItsCheckComesLate) {
   EXPECT_FALSE(IsClosed(one.peer()) || IsClosed(other.peer()));
 }
 
-TEST_F(Bridges, BackendsCloseOfAnOpenSessionIsBelievedOnlyIfItIsRepeated) {
+TEST_F(Bridges, CloseOfAnOpenSessionPassesThroughOnceTheCheckHasOutlastedIt) {
+  Bridge &one = OpenActive(), &other = OpenActive();
+  EndLeg(one);
+  EndLeg(other);
+  Run(settings.dead_after + 10ms);
+  EXPECT_TRUE(IsClosed(one.peer()) && IsClosed(other.peer()));
+  EXPECT_EQ(counters.peers_moved, 0);
+}
+
+TEST_F(Bridges, PeerIsMovedIfItsBackendClosesItAndHasStoppedListening) {
+  AddSecondBackend();
+  Bridge& bridge = OpenActive();
+  refuses = [&](const sctp::Order& dial) { return dial.addresses == settings.backends[0].addresses; };
+  EndLeg(bridge);
+  Run(settings.dead_after + 10ms);
+  EXPECT_FALSE(IsClosed(bridge.peer()));
+  EXPECT_EQ(PeersOn("two"), 1);
+}
+
+TEST_F(Bridges, PeersThatComeAndGoDoNotProlongTheWaitForAnUnansweredReplay) {
+  completes_closes = true;
+  Bridge &stuck = OpenActive(), &sound = OpenActive();
+  unanswered = &stuck;
+  RestartBackend();
+  Say(sound, sound.peer(), Saying(kData));
+  for (int visits = 0; visits < 9; ++visits) {
+    Bridge& monitor = Arrive();
+    Run(500ms);
+    EndPeer(monitor);
+    Run(500ms);
+    EXPECT_EQ(sound.is_held_up(), visits < 4);
+  }
+  EXPECT_TRUE(IsClosed(stuck.peer()));
+}
+
+TEST_F(Bridges, StrangerThatItsBackendTurnsAwayHoldsUpNoAsp) {
+  Bridge& stranger = Arrive();
+  Run(5ms);
+  EndLeg(stranger);
+  EXPECT_FALSE(Open().is_held_up());
+}
+
+TEST_F(Bridges, NothingIsParkedWhileTheLastReleaseMayTakeOver) {
+  format = FormatLevel::k3_0;
+  Bridge& bridge = OpenActive();
+  batch.full = bridge.peer();
+  Say(bridge, bridge.backend_leg(), Saying(kData));
+  RestartBackend();
+  Run(200ms);
+  EXPECT_EQ(budget.used, 0);
+}
+
+TEST_F(Bridges, BackendThatRejectsChecksIsBelievedOnlyIfItRepeatsAClose) {
+  rejects_checks = true;
+  EndCheck();
+  Run(2s);
   Bridge& bridge = OpenActive();
   for (const bool is_believed : {false, false, true}) {
     EndLeg(bridge);
@@ -140,7 +195,7 @@ TEST_F(Bridges, PeerThatIsBehindIsReplayedAtOnceAndGetsItsMessagesInOrder) {
   const Bytes earlier = Saying(kData, {1}), later = Saying(kData, {2});
   batch.full = bridge.peer();
   Say(bridge, bridge.backend_leg(), earlier);
-  EndLeg(bridge);
+  RestartBackend();
   read.clear();
   Run(200ms);
   ASSERT_THAT(read, ElementsAre(std::pair(&bridge, kUp), std::pair(&bridge, kActive)));
@@ -157,7 +212,7 @@ TEST_F(Bridges, RejectedReplayIsTriedOnceMoreOnAFreshLeg) {
   Bridge& bridge = OpenActive();
   for (const size_t times : {1, 2}) {
     rejections = times;
-    EndLeg(bridge);
+    RestartBackend();
     Run(12s);
     EXPECT_EQ(IsClosed(bridge.peer()), times == 2);
   }
@@ -183,14 +238,14 @@ TEST_F(Bridges, SendThatComesBackLongAfterTheEndOfItsLegIsForwarded) {
   Bridge& bridge = OpenActive();
   const Association leg = bridge.backend_leg();
   answers_barriers = false;
-  EndLeg(bridge);
+  RestartBackend();
   Run(1s);
   ASSERT_EQ(bridge.backend_leg(), leg);
   const client::SendFailed failed{{leg, Saying(kData), 0, kM3uaIdentifier},
                                   std::bit_cast<uint64_t>(Label{.tsn = 99}),
                                   client::SendOutcome::kNeverSent};
   bridge.OnEvent(leg, {.what = failed, .sequence = 99});
-  batch.OnAnswered({std::get<sctp::Order>(batch.requests().back()).context});
+  batch.OnAnswered({batch.RaiseBarrier()});
   Run(1s);
   EXPECT_EQ(read.back().second, kData);
 }
@@ -209,7 +264,7 @@ TEST_F(Bridges, RequestsWaitUntilANodeThatReopensItsLinkHasHadThreeWatchdogsAnsw
   Say(bridge, bridge.peer(), capabilities, kDiameterIdentifier);
   Run(5ms);
   hear(accepted);
-  EndLeg(bridge);
+  RestartBackend();
   Say(bridge, bridge.peer(), DiameterRequest(2), kDiameterIdentifier);
   Run(200ms);
   const Counters before = counters;

@@ -79,8 +79,13 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
     Run(3ms);
   }
   void EndLeg(Bridge& bridge, client::CloseReason reason = client::CloseReason::kShutdown) {
-    if (!ended_.insert(bridge.backend_leg()).second) return;
+    if (bridge.backend_leg() == 0 || !ended_.insert(bridge.backend_leg()).second) return;
     bridge.OnEvent(bridge.backend_leg(), {.what = client::Down{bridge.backend_leg(), reason}, .sequence = ++last_tsn_});
+  }
+  // Its process has gone, and another listens at once.
+  void RestartBackend() {
+    EndCheck();
+    for (Bridge& bridge : all) EndLeg(bridge);
   }
   void EndPeer(Bridge& bridge, client::CloseReason reason = client::CloseReason::kShutdown) {
     bridge.OnEvent(bridge.peer(), {.what = client::Down{bridge.peer(), reason}, .sequence = ++last_tsn_});
@@ -117,7 +122,9 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
     for (const Instant end = now + duration; now < end; now += 1ms) {
       const bool is_new_second = clock_.Tick(now);
       if (is_new_second) readers.OnTick();
-      for (Bridge& bridge : all) bridge.Step(/*has_port=*/true);
+      for (Bridge& bridge : all) {
+        if (!bridge.is_over()) bridge.Step(/*has_port=*/true);
+      }
       backends.GiveTurns([&](const Backend& backend, Association peer) {
         std::ranges::find(all, peer, &Bridge::peer)->placement().OnTurn(backend);
       });
@@ -140,7 +147,8 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
   PoolSettings settings{.name = "pool", .backends = {BackendAt("one", "192.0.2.11")}, .ports = {2905}};
   Counters counters;
   client::Core core{{.application = "pool", .endpoints = {"a"}, .pair = "site"}, *this, *this};
-  TestBatch batch{core, *this};
+  FormatLevel format = kLatestFormat;
+  TestBatch batch{core, *this, format};
   TableBudget budget;
   SourcePorts ports{settings, batch};
   Listing listing{core, batch, budget, counters, *this};
@@ -151,7 +159,7 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
  protected:
   Readers readers{settings, batch, clock_};
   Backends backends{settings, now, batch, readers, *this};
-  Copies copies{core, *this, clock_, readers, {}};
+  Copies copies{core, *this, format, clock_, readers, {}};
 
  private:
   Placement::Shared placements_{settings, now, *this, batch, backends, ports};
@@ -167,6 +175,7 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
   bool answers_barriers = true;
   std::function<bool(const sctp::Order&)> refuses = [](const sctp::Order&) { return false; };
   std::function<bool(const sctp::Order&)> ignores = refuses;
+  const Bridge* unanswered = nullptr;
   size_t rejections = 0;  // So many of the next ASP Ups get an error.
   size_t checks = 0;      // that were dialled
 
@@ -203,7 +212,8 @@ class Bridges : public ::testing::Test, client::Transport, Random, protected Eve
       --rejections;
       answer = Saying(0x0000, {0x000c0008, 13});
     }
-    if (type >= kUp && send.payload_protocol == kM3uaIdentifier) Say(*bridge, send.association, answer);
+    if (type >= kUp && &*bridge != unanswered && send.payload_protocol == kM3uaIdentifier)
+      Say(*bridge, send.association, answer);
   }
 
   void Dial(size_t) override {}

@@ -107,6 +107,15 @@ TEST_F(Copying, AbortKeepsOnlyTheCopiesOfItsOwnLeg) {
   EXPECT_EQ(copies.position().run, run) << "The whole ring is kept.";
 }
 
+TEST_F(Copying, LossEndsTheRunWhileTheLastReleaseMayTakeOver) {
+  format = FormatLevel::k3_0;
+  OpenWithData();
+  const uint32_t run = copies.position().run;
+  RestartBackend();
+  Run(200ms);
+  EXPECT_NE(copies.position().run, run);
+}
+
 // The kernel of a killed program acknowledges what still comes, and completes the SHUTDOWN.
 TEST_F(Copying, BackendThatDiesAsItsPeerClosesHasTheCopiesListed) {
   Bridge& bridge = OpenWithData();
@@ -127,9 +136,21 @@ TEST_F(Copying, ClosedLegIsListedIfItsBackendDiesMinutesLater) {
   EXPECT_THAT(Lost(), ElementsAre(leg));
 }
 
-TEST_F(Copying, ClosedLegIsForgottenAfterItsTime) {
+TEST_F(Copying, RingOutlastsALegThatAKilledProgramsKernelKeepsOpen) {
+  settings.retain_for = 1s;
+  OpenWithData();
+  Run(1s);
+  EndCheck();
+  EXPECT_GT(readers.ring_seconds(), 60);
+  Run(70s);
+  EXPECT_LT(readers.ring_seconds(), 10);
+}
+
+TEST_F(Copying, ClosedLegOfABackendThatLivesIsNeverListed) {
   CloseInOrder(OpenWithData());
-  Run(Readers::kUnreadIsWatchedFor + 3s);
+  Run(1min);
+  EXPECT_THAT(Lost(), IsEmpty());
+  Run(Readers::kUnreadIsWatchedFor - 1min + 3s);
   EXPECT_THAT(readers.holds(), IsEmpty());
 }
 

@@ -53,6 +53,19 @@ TEST_F(Placing, PeersThatWereSpreadStayWhereTheyAre) {
   EXPECT_FALSE(IsClosed(all[0].backend_leg()) || IsClosed(all[1].backend_leg()));
 }
 
+TEST_F(Placing, ChangeOfTheBalanceAndBackMovesNobody) {
+  AddSecondBackend();
+  OpenActive();
+  settings.balance = Balance::kSpread;
+  backends.Reconfigure();
+  backends.Execute({Command::Kind::kDrain, {"one"}});
+  OpenActive(), OpenActive();
+  settings.balance = Balance::kTogether;
+  OpenActive();
+  Run(2s);
+  EXPECT_FALSE(IsClosed(all[0].backend_leg()));
+}
+
 TEST_F(Placing, FullAcceptQueueNeitherSplitsThePeersNorTakesTheBackendOut) {
   settings.balance = Balance::kTogether;
   AddSecondBackend();
@@ -82,7 +95,7 @@ TEST_F(Placing, BackendThatIsBackDuringAMoveGetsNoneOfThePeers) {
   ASSERT_EQ(PeersOn("two"), 3);
   refuses = [](const sctp::Order&) { return false; };
   Run(1s);
-  for (Bridge& bridge : all) EndLeg(bridge);
+  for (Bridge& bridge : all) EndLeg(bridge, client::CloseReason::kPeerUnreachable);
   Run(200ms);
   EXPECT_EQ(PeersOn("two"), 3);
 }
@@ -98,10 +111,8 @@ TEST_F(Placing, OnlyAFewDialsAreUnderWayAtFirst) {
 TEST_F(Placing, MoveGoesOnForAsLongAsItMakesProgressAndDataWaitsForTheLast) {
   for (int count = 0; count < 20; ++count) OpenActive();
   AcceptEvery(1s);
-  for (Bridge& bridge : all) {
-    EndLeg(bridge);
-    Say(bridge, bridge.peer(), Saying(kData));
-  }
+  RestartBackend();
+  for (Bridge& bridge : all) Say(bridge, bridge.peer(), Saying(kData));
   read.clear();
   Run(30s);
   EXPECT_EQ(counters.peers_closed, 0);
@@ -110,9 +121,9 @@ TEST_F(Placing, MoveGoesOnForAsLongAsItMakesProgressAndDataWaitsForTheLast) {
 }
 
 TEST_F(Placing, NewAspWaitsUntilTheOthersHaveTheirContextsAgain) {
-  Bridge& moved = OpenActive();
+  OpenActive();
   read.clear();
-  EndLeg(moved);
+  RestartBackend();
   Bridge& newcomer = Open();
   Run(200ms);
   ASSERT_EQ(read.size(), 3);

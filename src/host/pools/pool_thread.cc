@@ -87,7 +87,7 @@ void PoolThread::Run() {
     for (const auto& task : tasks) task();
     sockets_->Serve(Now(), instance_.core());
     const Instant now = Now();
-    const Instant due = instance_.Turn(now, time(nullptr), is_beside_primary_);
+    const Instant due = instance_.Turn(now, time(nullptr), is_beside_primary_, format_);
     const client::Sockets::Streams streams = sockets_->streams();
     client::Sockets::Push(streams);
     if (now >= published_at + kPublishEvery) {

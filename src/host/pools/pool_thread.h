@@ -26,6 +26,7 @@ class PoolThread {
 
   // These are for any thread.
   void SetBesidePrimary(bool is_beside_primary);
+  void SetFormat(FormatLevel format) { format_ = format; }
   void Reconfigure(const proxy::PoolSettings& pool);
   std::optional<std::string> Execute(const proxy::Command& command);  // It waits, and returns the objection.
   PoolReport report() const;                                          // It may be a tenth of a second old.
@@ -40,6 +41,7 @@ class PoolThread {
   std::unique_ptr<client::Sockets> sockets_;
   SecureRandom random_;
   proxy::Instance instance_;
+  std::atomic<FormatLevel> format_ = kOldestFormat;
   std::atomic<bool> is_beside_primary_ = false;
   std::atomic<bool> is_stopping_ = false;
   mutable std::mutex mutex_;  // for the next two

@@ -69,6 +69,7 @@ absl::Status Pools::Follow(const Config& config) {
     if (!started.ok()) return started.status();
     std::shared_ptr<PoolThread> thread = *std::move(started);
     const std::lock_guard lock(mutex_);
+    thread->SetFormat(format_);
     thread->SetBesidePrimary(is_beside_primary_);
     threads_[pool.name].swap(thread);
   }
@@ -107,6 +108,13 @@ AdminReply Pools::Execute(const AdminRequest& request) try {
   return {.body = PoolJson{{"backend", command.backend.name}}.dump()};
 } catch (const PoolJson::exception& error) {
   return AdminReply::Error(400, error.what());
+}
+
+void Pools::SetFormat(FormatLevel format) {
+  if (format_ == format) return;
+  const std::lock_guard lock(mutex_);
+  format_ = format;
+  for (const auto& [name, thread] : threads_) thread->SetFormat(format);
 }
 
 void Pools::SetBesidePrimary(bool is_beside_primary) {

@@ -21,6 +21,7 @@ class Pools {
   AdminReply Execute(const AdminRequest& request);
 
   void SetBesidePrimary(bool is_beside_primary);
+  void SetFormat(FormatLevel format);  // of the log
   std::vector<PoolReport> reports() const;
   bool Runs(const std::string& name) const { return Find(name) != nullptr; }
   std::set<std::string> retired() const;
@@ -34,6 +35,7 @@ class Pools {
   mutable std::mutex mutex_;  // for the next three
   std::set<std::string> retired_;
   std::map<std::string, std::shared_ptr<PoolThread>> threads_;
+  std::atomic<FormatLevel> format_ = kOldestFormat;
   bool is_beside_primary_ = false;
 };
 

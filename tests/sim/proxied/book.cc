@@ -136,9 +136,8 @@ std::optional<std::string> ProxyBook::Outstanding(const Listed& listed) {
     const auto is_its_next_leg = [&](const Talk& each) {
       return each.is_backends && !each.ending && each.source_port == talks_[talk.other].source_port;
     };
-    // A backend's close of an open session is a move, since its death looks the same.
     const bool has_moved =
-        !talk.is_backends && talk.dialect != Dialect::kPlain && std::ranges::any_of(talks_, is_its_next_leg);
+        !talk.is_backends && talks_[talk.other].may_pass_for_death && std::ranges::any_of(talks_, is_its_next_leg);
     if (talks_[talk.other].ending && must_follow && !has_moved)
       return fmt::format("conversation {} has outlived its other leg", number);
   }

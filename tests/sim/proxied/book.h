@@ -35,6 +35,7 @@ class ProxyBook {
     bool may_move = false;      // a backend's
     bool is_disturbed = false;  // so its letters are not timed
     bool is_closed_on_purpose = false;
+    bool may_pass_for_death = false;  // that close
     bool has_refusal_on_its_way = false;
     uint32_t losses = 0;  // of a peer's backends
   };

@@ -183,6 +183,8 @@ void Backend::OnPacket(const IpAddress& from, ByteView bytes) {
     speaker->is_rejected = rejects_checks && packet.source_port >= proxy::PoolSettings::kFirstCheckPort;
     speaker->on_began = [this](ProxyBook::Talk& talk) { talk.may_move = talk.is_disturbed = is_shedding; };
   }
+  // If its ABORT was lost, the next has no cause.
+  if (!opens && !speaker->talk()) book_[speaker->stack().conversation()].may_pass_for_death = true;
   // A cookie of an earlier process is not valid.
   if (packet.Has(ChunkType::kCookieEcho) && !speaker->stack().HasOffered(packet)) return;
   speaker->stack().OnPacket(from, bytes);

@@ -35,7 +35,8 @@ class ProxyHost final : public Program, private Random, private EventLog {
  private:
   Instant Turn() override {
     if (machine_.gateway() != gateway_) return kNever;
-    return instance_.Turn(run_.now(), /*time=*/1, gateway_->role() == node::Role::kPrimary);
+    return instance_.Turn(run_.now(), /*time=*/1, gateway_->role() == node::Role::kPrimary,
+                          gateway_->copies().front()->format);
   }
   uint64_t Next() override { return run_.dice.Next(); }
   void Write(Severity, std::string_view event, std::string_view message) override {

@@ -138,6 +138,7 @@ void ProxyScene::EndFromPeer(Speaker& peer) {
 void ProxyScene::EndFromBackend(Speaker& leg) {
   run_.Trace("fault", "conversation {} is ended by its backend", leg.stack().conversation());
   leg.talk()->is_closed_on_purpose = book_[leg.talk()->other].may_end = true;
+  leg.talk()->may_pass_for_death = backends_[leg.talk()->owner].rejects_checks;
   leg.stack().Act(
       [&](PeerAssociation& each) { run_.dice.Percent(50) ? each.Shutdown() : each.Abort(/*says_why=*/true); });
 }

@@ -79,18 +79,20 @@ bool HugePages::IsWorthMoving(uintptr_t place) {
   return tried_.insert(place).second;
 }
 
-void HugePages::BeginPass(Instant now) {
+// A pass over gigabytes takes many seconds, and memory that is freed meanwhile must not be kept for so long.
+void HugePages::Review(Instant now) {
   const uint64_t before = std::exchange(facts_before_, facts_);
-  const Duration passed = now - std::exchange(pass_began_at_, now);
+  const Duration passed = now - std::exchange(reviewed_at_, now);
   const bool is_heavy = facts_before_ > before + static_cast<uint64_t>(passed / kBetweenFactsUnderLoad);
   const bool is_wanted = (is_heavy || associations_ >= kManyAssociations) && AreAllowed();
   const bool kept = std::exchange(keeps_free_memory_, KeepFreeMemory(is_heavy && is_wanted));
   if (keeps_free_memory_ && !kept) tried_.clear();  // The smallest purge may have split any of them.
-  if (is_wanted) unvisited_ = PlacesForHugePages();
+  if (!is_wanted) unvisited_.clear();
+  if (is_wanted && unvisited_.empty()) unvisited_ = PlacesForHugePages();
 }
 
 Instant HugePages::Step(Instant now) {
-  if (unvisited_.empty()) BeginPass(now);
+  if (unvisited_.empty() || now >= reviewed_at_ + kBetweenPasses) Review(now);
   while (!unvisited_.empty()) {
     const uintptr_t place = unvisited_.back();
     unvisited_.pop_back();

@@ -27,13 +27,13 @@ class HugePages {
 
  private:
   Instant Step(Instant now);
-  void BeginPass(Instant now);
+  void Review(Instant now);
   bool IsWorthMoving(uintptr_t place);
 
   std::atomic<size_t> associations_ = 0;
   std::atomic<uint64_t> facts_ = 0;
-  uint64_t facts_before_ = 0;  // this pass
-  Instant pass_began_at_ = kLongAgo;
+  uint64_t facts_before_ = 0;  // the latest review
+  Instant reviewed_at_ = kLongAgo;
   bool keeps_free_memory_ = false;
   std::vector<uintptr_t> unvisited_;  // in this pass, the addresses at which a huge page could lie
   std::set<uintptr_t> tried_;

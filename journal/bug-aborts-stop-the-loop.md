@@ -24,9 +24,14 @@ Leaving the application's requests unread until its aborts were done needs no ne
 | 400, by the peers | 0 | 0.7 s | 18 ms |
 | 800, by the application | 0 | 0.3 s | 15 ms |
 | 2,000, by the application, with a power cut | 0 | 0.5 s | 20 ms |
+| 2,000 whose peers restart | 0 | 1.2 s | 26 ms |
+| 400 with messages of 32 bytes, by the application | 0 | 0.9 s | 29 ms |
 | 2,000 with 1.7 MB each behind a hole, by the peers | 0 | 2.3 s | 33 ms |
 
-The longest turns were as long before the aborts.
+The longest turns were about as long before the aborts.
+At the rated load, the primary took 18.2, 19.5 and 26.1 µs for a message each way, and 3.0.0 took 17.9, 18.7 and 23.6 µs in alternate runs. That covers all the mends of the limits. Only 3.0.0 was optimised as a whole.
+
+A gateway sometimes kept 3 to 9 GB for over 10 s after it had drained. `HugePages` let the allocator give memory back only between its passes, which take long over gigabytes. It now decides twice a second. In the five runs since that drained, memory was back under 300 MiB; no quick test shows it.
 
 **Cost.** The last of 2,000 full associations ends 13 s after the first. Empty ones are aborted at 50,000 a second. Beside a mate of 3.0.0 the application's aborts are not paced, and nothing overtakes.
 

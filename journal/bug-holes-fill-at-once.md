@@ -7,7 +7,7 @@ Found by the outside test of the limits (limits-3).
 **Cause.** Each packet that filled a hole used up a turn, and all other packets waited behind it in one queue. The fillers were small, so they took the lane for associations with little waiting. Signs of life were given only while the gate was shut, and it was open.
 
 **Fix.** `node::CostlyPackets` holds the packets that may release over 32 KiB: DATA inside a hole, an ABORT, and the cookie of a restart. They are taken from each peer in turn, and are charged for what they have released. Their repeats are dropped, and all other packets overtake them.
-Signs of life are now also given once the node has kept packets waiting for 250 ms, and to the sender of a costly packet that waits. While the gate is open, an association gets one COOKIE ACK in 100 ms at most.
+Signs of life are now also given once the node has kept packets waiting for 250 ms, and to the sender of a costly packet that waits. While the gate is open, an association gets one COOKIE ACK in 100 ms at most, and only for DATA that may follow a timeout. Otherwise a queue at the peak would draw 200,000 more packets a second.
 
 **What we considered.** The report proposed the bulk lane for the fillers. But the lanes take turns by the packet, so the others would have had one packet for each filler, about 300 a second.
 The filler could also be acknowledged at once, and the messages released in slices. Its peer would then not wait. But a successor would have to search every reassembly queue, and a SHUTDOWN would have to wait for the slices. One filler releases at most 8,192 chunks, which takes a few milliseconds.

@@ -24,6 +24,7 @@ KeepAlive::Answer KeepAlive::OnPacket(const sctp::Datagram& datagram) {
 bool KeepAlive::IsDue(const sctp::Datagram& datagram) {
   constexpr Duration kBetweenSigns = 100ms;
   if (is_gate_shut_) return true;
+  if (!sctp::MayFollowTimeout(store_, datagram)) return false;
   if (context_.watch.now() >= reassured_since_ + kBetweenSigns) {
     reassured_since_ = context_.watch.now();
     reassured_.clear();

@@ -7,6 +7,16 @@
 #include "wire/sack.h"
 
 namespace hitless::sctp {
+namespace {
+
+std::optional<Tsn> FirstTsnIn(const Datagram& datagram, const Tcb* tcb) {
+  const auto packet = tcb && tcb->is_up() ? wire::Packet::Parse(datagram.packet) : std::nullopt;
+  const auto chunk = packet ? packet->chunks.Find(wire::ChunkType::kData) : std::nullopt;
+  const auto data = chunk ? wire::Data::Parse(*chunk) : std::nullopt;
+  return data ? std::optional(Unwrap(data->tsn, tcb->inbound.received.cumulative())) : std::nullopt;
+}
+
+}  // namespace
 
 void Expect(const Store& store, std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
@@ -45,10 +55,14 @@ bool HasData(const Datagram& datagram) {
 
 bool HasNewData(const Store& store, const Datagram& datagram) {
   const Tcb* const tcb = AddresseeOf(store, datagram);
-  const auto packet = tcb && tcb->is_up() ? wire::Packet::Parse(datagram.packet) : std::nullopt;
-  const auto chunk = packet ? packet->chunks.Find(wire::ChunkType::kData) : std::nullopt;
-  const auto data = chunk ? wire::Data::Parse(*chunk) : std::nullopt;
-  return data && !tcb->inbound.received.Contains(Unwrap(data->tsn, tcb->inbound.received.cumulative()));
+  const std::optional<Tsn> tsn = FirstTsnIn(datagram, tcb);
+  return tsn && !tcb->inbound.received.Contains(*tsn);
+}
+
+bool MayFollowTimeout(const Store& store, const Datagram& datagram) {
+  const Tcb* const tcb = AddresseeOf(store, datagram);
+  const std::optional<Tsn> tsn = FirstTsnIn(datagram, tcb);
+  return tsn && *tsn <= tcb->inbound.received.cumulative().next();
 }
 
 bool IsStale(const Store& store, const Datagram& datagram) {

@@ -19,6 +19,8 @@ bool IsHeartbeatWithoutNews(const Config& config, const Store& store, const Data
 bool HasData(const Datagram& datagram);
 // Whether the packet's first DATA chunk is one that the store lacks.
 bool HasNewData(const Store& store, const Datagram& datagram);
+// Whether its DATA could be what a peer resends at a timeout: the oldest that we have not acknowledged.
+bool MayFollowTimeout(const Store& store, const Datagram& datagram);
 // Whether it has nothing but DATA and acknowledgements that the store has had.
 bool IsStale(const Store& store, const Datagram& datagram);
 

@@ -58,7 +58,7 @@ TEST_F(FrozenDisk, OutageThatLastsIsNotHidden) {
   EXPECT_EQ(heard_[ChunkType::kCookieAck] + heard_[ChunkType::kHeartbeatAck], 0);
 }
 
-// Output keeps leaving, but each packet waits long for room in the log.
+// Output keeps leaving, but each packet waits long for room in the log. Only a peer that has timed out needs a sign.
 TEST(SlowDisk, PeerWhosePacketsWaitGetsSignsOfLife) {
   fuzz::SmallPair pair;
   pair.Form();
@@ -69,16 +69,20 @@ TEST(SlowDisk, PeerWhosePacketsWaitGetsSignsOfLife) {
   pair.RunFor(100ms);
   pair.sound_disk = Side::kA;
   pair.sound_kib_takes = 20us;
-  int signs = 0;
-  pair.on_packet = [&](Side, const sim::Packet& packet) { signs += packet.Has(ChunkType::kCookieAck) ? 1 : 0; };
+  std::map<uint16_t, int> signs;  // by port
+  pair.on_packet = [&](Side, const sim::Packet& packet) {
+    if (packet.Has(ChunkType::kCookieAck)) ++signs[packet.destination_port];
+  };
   for (uint32_t tsn = 1; tsn <= 100; ++tsn, pair.RunFor(pair.tick)) {
     pair.peer_port = 6000;
+    pair.FromPeer(Side::kA, tags[0], fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 10));
     for (const uint32_t tag : tags) {
       pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 60 * kKiB));
       ++pair.peer_port;
     }
   }
-  EXPECT_GT(signs, 0);
+  EXPECT_EQ(signs.size(), 1U);
+  EXPECT_GT(signs[6000], 0);
 }
 
 // The standby is awaited for up to 1 s, which is longer than a carrier's peer bears silence.

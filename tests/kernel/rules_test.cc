@@ -76,6 +76,28 @@ TEST_P(RulesTest, HostOfADeadProcessSendsNoIcmpErrors) {
   EXPECT_EQ(PeersIdeaOf(kA), kMacOfA) << "the packets must have reached it";
 }
 
+TEST_P(RulesTest, HostsOwnConnectionsDoNotUseAServiceAddress) {
+  a_.Run("ip address add " + Network(50) + " dev eth0" + (ipv4() ? "" : " nodad"));
+  const auto kernel = StartServing(ConfigOf(Side::kA));
+  const std::string route = a_.Run("ip route get " + Address(3));  // It is nearest to the service address.
+  EXPECT_NE(route.find("src " + Address(50) + " "), std::string::npos) << route;
+}
+
+TEST_P(RulesTest, StatefulFirewallJudgesAPacketOfAnUnseenAssociationByItsPort) {
+  const auto kernel = StartServing(ConfigOf(Side::kA));
+  a_.Run(R"(nft 'table inet host { chain input { type filter hook input priority 0;
+            meta l4proto sctp ct state invalid drop; sctp dport 2905 accept; meta l4proto sctp drop; }; }')");
+  const FileDescriptor heard = a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
+  const auto passes = [&](uint8_t low_byte_of_port) {
+    const std::array<uint8_t, 16> cookie_echo = {19, 136, 11, low_byte_of_port, 0, 0, 0, 1, 0, 0, 0, 0, 10, 0, 0, 4};
+    const SocketAddress to(*IpAddress::Parse(Address(kA)), 0);
+    sendto(peer_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP).get(), cookie_echo.data(), 16, 0, to.raw(), to.size());
+    return Count(heard, 1, low_byte_of_port == 2905 % 256 ? 3s : 300ms) == 1;
+  };
+  EXPECT_TRUE(passes(2905 % 256));
+  EXPECT_FALSE(passes(2906 % 256));
+}
+
 // A peer that checks its neighbours writes from its link-local address, to which the host always has a route.
 TEST_P(RulesTest, HostSendsNoIcmpErrorsForAnAddressThatItHasGivenUp) {
   if (ipv4()) GTEST_SKIP() << "IPv4 drops such a packet in silence";

@@ -69,6 +69,9 @@ class Interface::Message {
                               .ifa_flags = static_cast<uint8_t>(family == Family::kIpv6 ? IFA_F_NODAD : 0),
                               .ifa_index = static_cast<uint32_t>(index)});
     mnl_attr_put(message.get(), IFA_LOCAL, network.address.bytes().size(), network.address.bytes().data());
+    // The host gives its own connections a deprecated address only if it has no other (RFC 6724, 5, rule 3).
+    const ifa_cacheinfo deprecated = {.ifa_prefered = 0, .ifa_valid = UINT32_MAX};
+    if (family == Family::kIpv6) mnl_attr_put(message.get(), IFA_CACHEINFO, sizeof deprecated, &deprecated);
     return message;
   }
 

@@ -27,6 +27,16 @@ constexpr char kTable[] = R"(
     }}
   }}
 )";
+// Connection tracking has the priority -200, and a rule that asks for its verdict must come after that.
+constexpr char kAfterTracking[] = R"(
+  table inet {0} {{
+    {1}
+    chain prerouting {{
+      type filter hook prerouting priority -199;
+      {2}
+    }}
+  }}
+)";
 // Adding the table first lets the deletion succeed whether or not it was there.
 constexpr char kDeletion[] = "add table {0} {1}\ndelete table {0} {1}\n";
 
@@ -51,7 +61,7 @@ absl::StatusOr<FileDescriptor> ListenForChanges() {
 }
 
 // Not by libnftables, whose cache grows with every listing.
-std::optional<ptrdiff_t> CountRules(const std::string& table) {
+std::optional<ptrdiff_t> CountRules(const std::string& table, const char* chain) {
   const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER));
   alignas(nlmsghdr) std::array<char, 32 * kKiB> buffer{};
   nlmsghdr* const request = mnl_nlmsg_put_header(buffer.data());
@@ -59,6 +69,7 @@ std::optional<ptrdiff_t> CountRules(const std::string& table) {
   request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
   static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)))->nfgen_family = kInetFamily;
   mnl_attr_put_strz(request, NFTA_RULE_TABLE, table.c_str());
+  mnl_attr_put_strz(request, NFTA_RULE_CHAIN, chain);
   if (send(netlink.get(), request, request->nlmsg_len, 0) < 0) return std::nullopt;
 
   ptrdiff_t found = 0;
@@ -100,8 +111,15 @@ absl::Status KeptTables::Write(const std::string& table, const char* flags) {
     return deletion + fmt::format(kTable, family, table, flags, rules);
   };
   const std::string inet = text("inet", rules_.inet);
-  if (!rules_.arp.empty() && Change(nft_.get(), inet + text("arp", rules_.arp)).ok()) return absl::OkStatus();
-  return Change(nft_.get(), inet);
+  const std::string arp = rules_.arp.empty() ? "" : text("arp", rules_.arp);
+  const std::string tracking =
+      rules_.after_tracking.empty() ? "" : fmt::format(kAfterTracking, table, flags, rules_.after_tracking);
+  absl::Status status;
+  for (const std::string& optional : {tracking + arp, tracking, arp, std::string()}) {
+    status = Change(nft_.get(), inet + optional);
+    if (status.ok()) break;
+  }
+  return status;
 }
 
 // What the reports say does not matter, and neither does it if some were lost.
@@ -129,7 +147,7 @@ absl::Status KeptTables::Remove(const std::string& table) {
 }
 
 std::optional<bool> KeptTables::AreInstalled(const OutputRules& rules) {
-  const std::optional<ptrdiff_t> found = CountRules(rules.table);
+  const std::optional<ptrdiff_t> found = CountRules(rules.table, "output");
   return found ? std::optional(*found >= std::ranges::count(rules.inet, '\n')) : std::nullopt;
 }
 

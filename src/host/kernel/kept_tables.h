@@ -14,11 +14,12 @@ struct nft_ctx;
 
 namespace hitless::host::kernel {
 
-// Rules of nftables for what the host sends, one to a line.
+// Rules of nftables, one to a line. The first two are for what the host sends.
 struct OutputRules {
   std::string table;
   std::string inet;
-  std::string arp;  // A kernel may be built without tables for ARP, and then goes without these.
+  std::string arp;             // A kernel may be built without tables for ARP, and then goes without these.
+  std::string after_tracking;  // for what arrives. A kernel without connection tracking goes without these.
 };
 
 // Keeps rules in force through whatever a firewall does, and beyond the end of this process.

@@ -29,6 +29,11 @@ constexpr char kUnmarkedBgp[] = "ip daddr {} tcp dport {} tcp flags & rst == 0 m
 // Nothing is ever sent back to that port, so changing it needs no state.
 constexpr char kBfdSourcePort[] = "udp dport 3784 udp sport < 49152 udp sport set udp sport | 0xc000\n";
 
+// An association moves between the machines, so each one's connection tracking sees only part of it, and calls the rest
+// invalid. This makes such a packet untracked, so that the firewall judges it by its addresses and ports. It leaves a
+// packet that has a connection as it is. Unlike a test of the state, it does not turn tracking on.
+constexpr char kUntrackInvalid[] = "{} daddr {} meta l4proto sctp notrack\n";
+
 // Linux answers ARP for any of its addresses on any interface, and the fence is only on those that are named.
 constexpr char kArpElsewhere[] = "arp operation reply arp saddr ip {{ {} }} oifname != {{ \"{}\" }} counter drop\n";
 
@@ -66,9 +71,22 @@ std::string InetRules(const Config& config) {
   return rules;
 }
 
+std::string RulesAfterTracking(const Config& config) {
+  std::string rules;
+  for (const auto& networks : config.service) {
+    for (const IpNetwork& network : networks) {
+      const bool ipv4 = network.address.family() == Family::kIpv4;
+      rules += fmt::format(kUntrackInvalid, ipv4 ? "ip" : "ip6", network.address.ToString());
+    }
+  }
+  return rules;
+}
+
 }  // namespace
 
-OutputRules RulesOfNode(const Config& config) { return {TableName(config), InetRules(config), ArpRules(config)}; }
+OutputRules RulesOfNode(const Config& config) {
+  return {TableName(config), InetRules(config), ArpRules(config), RulesAfterTracking(config)};
+}
 
 OutputRules RulesOfRoutingDaemon(uint16_t port) {
   return {fmt::format("hitless_bgp_{}", port), fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, port) + kBfdSourcePort};

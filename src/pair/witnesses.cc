@@ -17,7 +17,12 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   if (testimony.peers_proven_at >= asked_since) awaits_peers_ = false;
   if (doubt_ == Doubt::kNone) ForgetCallsIfInTouch();
   // A busy primary stops reading requests once its log to a dead standby is full, and so would never see the answer.
-  if (testimony.application_proven_at >= called_at_ || !testimony.reads_applications) awaits_application_ = false;
+  // That does not undo a silence to which it has already listened.
+  if (testimony.reads_applications) listened_until_ = context_.watch.now();
+  const bool has_listened =
+      listened_until_ >= called_at_ + kApplicationAnswersIn * context_.mate.shared().suspect_after;
+  if (testimony.application_proven_at >= called_at_ || (!testimony.reads_applications && !has_listened))
+    awaits_application_ = false;
   holds_address_ = testimony.holds_address;
   if (!accusing) return accusing_since_.reset();
   if (!accusing_since_) {

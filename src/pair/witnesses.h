@@ -53,6 +53,7 @@ class Witnesses {
   static constexpr int kHandicapWithoutPeers = 5;
   // An application that was answering has the whole wait in which to answer again.
   static constexpr int kHandicapForLostApplication = 8;
+  static constexpr int kApplicationAnswersIn = kHandicapForLostApplication / 2;
   static_assert(kPleadAfter < kHandicapWithoutApplication);
   static_assert(kPleadAfter + kHandicapWithoutApplication < kHandicapWithoutPeers);
   static_assert(kPleadAfter + kHandicapWithoutPeers < kHandicapForLostApplication);
@@ -79,6 +80,7 @@ class Witnesses {
   Duration peers_round_trip_{};  // A sound mate may need that long, so every wait begins only after it.
   bool holds_address_ = true;
   bool awaits_application_ = false;
+  Instant listened_until_ = kLongAgo;  // to the applications
   std::optional<AwakeTime> accusing_since_;
   bool had_application_ = false;  // until this trouble began
 };

@@ -130,6 +130,18 @@ TEST_F(Pair, PrimaryDoesNotWaitForAnAnswerThatItHasStoppedReading) {
   EXPECT_FALSE(AWaitsForB());
 }
 
+TEST_F(Pair, SilenceOfTheApplicationStandsThoughThePrimaryStopsReadingLater) {
+  a_->peers_answer = b_->peers_answer = true;
+  a_->application_answers_until = world_.now;
+  b_->application_answers_until = kNever;
+  a_->heard_on_link = b_->heard_on_link = false;
+  Run(6 * a_->config.suspect_after);
+  ASSERT_TRUE(AWaitsForB());
+  a_->reads_applications = false;
+  Run(500ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
 TEST_F(Pair, NodeThatNeverHadAnApplicationGoesBeforeOneWithoutPeers) {
   a_->peers_answer = false;
   b_->peers_answer = true;

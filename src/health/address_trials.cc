@@ -43,7 +43,7 @@ bool AdoptionCheck::HasTrials() const {
 }
 
 bool AdoptionCheck::IsProven() const {
-  return evidence_ == Evidence::kSound && proven_at_ >= requested_at_ &&
+  return evidence_ == Evidence::kSound && !has_new_service_ && proven_at_ >= requested_at_ &&
          context_.watch.AwakeSince(proven_at_) <= kAdoptionProofLasts;
 }
 
@@ -69,10 +69,11 @@ void AdoptionCheck::Look(bool may_try) {
   looked_at_ = now;
   bool has_new_way = false;
   bool can_try = false;
-  is_needed_ = false;
+  is_needed_ = has_new_service_ = false;
   if (context_.steering.is_plain()) return;
   for (const auto& [key, peer] : table_.peers) {
     is_needed_ |= TakesBothAddresses(peer);
+    has_new_service_ |= TakesBothAddresses(peer) && !tried_services_.contains(peer.service);
     for (const PeerTable::Way& way : peer.ways) {
       const bool is_testable = may_try && AnswersBothMachines(peer, way);
       can_try |= is_testable;
@@ -128,9 +129,11 @@ void AdoptionCheck::Continue(const sctp::Store& store, Duration round_trip) {
 bool AdoptionCheck::Ask(const sctp::Store& store, const WayKey& key, bool from_both) {
   const auto peer = table_.peers.find(key.first);
   if (peer == table_.peers.end()) return false;
-  const sctp::Tcb* const tcb = FindEstablished(store, peer->second.association, peer->second.name);
-  if (tcb == nullptr) return false;
+  // Behind a NAT, each of a peer's associations may take another of our addresses.
   const auto ask_as = [&](Side side) {
+    const sctp::Tcb* tcb = FindEstablished(store, peer->second.heard_on[Index(side)], peer->second.name);
+    if (tcb == nullptr) tcb = FindEstablished(store, peer->second.association, peer->second.name);
+    if (tcb == nullptr) return false;
     bool has_asked = false;
     for (const sctp::Route& route : sctp::RoutesToProbe(context_.config.sctp, side, *tcb)) {
       if (route.remote != key.second) continue;
@@ -146,13 +149,14 @@ bool AdoptionCheck::Ask(const sctp::Store& store, const WayKey& key, bool from_b
 }
 
 void AdoptionCheck::OnAnswer(const sctp::Prober::Answer& answer, bool is_direct) {
-  const auto found = questions_.find({PeerTable::KeyOf(answer.peer), answer.remote});
+  const auto found = questions_.find({context_.KeyOf(answer), answer.remote});
   if (found == questions_.end() || answer.stateless || answer.asked_at < began_at_) return;
   if (!answer.from_mates_address) return void(++found->second.answers_to_own_address);
   if (state_ == State::kOnTrial && !is_direct) return;
   const auto peer = table_.peers.find(found->first.first);
   PeerTable::Way* const way = peer != table_.peers.end() ? peer->second.WayTo(answer.remote) : nullptr;
   if (way != nullptr) way->is_tried_from_mates_address = true;
+  if (way != nullptr && state_ == State::kOnTrial) tried_services_.insert(peer->second.service);
   was_answered_ = true;
   questions_.erase(found);
 }
@@ -170,6 +174,7 @@ void AdoptionCheck::End(Evidence found) {
   next_trial_at_ = now + pause_;
   evidence_ = has_passed ? Evidence::kSound : std::max(evidence_, found);
   if (has_passed) proven_at_ = now;
+  looked_at_ = kLongAgoAwake;
   owes_trial_ = false;
   state_ = State::kIdle;
   Abandon();

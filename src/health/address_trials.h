@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "health/context.h"
@@ -20,8 +21,9 @@ inline bool MayBorrowAddress(const Context& context) {
 // straight here. A probe that goes unanswered is repeated beside one from its own address. So a peer that has just gone
 // counts against nothing.
 //
-// A trial moves live traffic, so it is made rarely. A peer that comes in between gets a *dry run*: the same probes
-// with nothing moved, whose answers the mate passes on. That tests only the way out, so its failure calls for a trial.
+// A trial moves live traffic, so it is made rarely, and when a service has its first association. A peer that comes in
+// between gets a *dry run*: the same probes with nothing moved, whose answers the mate passes on. That tests only the
+// way out, so its failure calls for a trial.
 // The peers that take only one of the addresses are left to WayInCheck.
 class AdoptionCheck {
  public:
@@ -69,6 +71,8 @@ class AdoptionCheck {
 
   AwakeTime looked_at_ = kLongAgoAwake;
   bool is_needed_ = false;  // Some peer takes both addresses.
+  bool has_new_service_ = false;
+  std::set<sctp::Service> tried_services_;  // by any trial
 
   Evidence evidence_ = Evidence::kSound;
   AwakeTime proven_at_ = kLongAgoAwake;

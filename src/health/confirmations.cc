@@ -36,7 +36,7 @@ bool Confirmations::IsAwaited(const sctp::Tcb& tcb) const {
   };
   if (sctp::IsOurs(context_.config.sctp, sctp::NameOfPeer(tcb))) return false;
   return tcb.is_up() && std::ranges::any_of(tcb.local_addresses, is_unconfirmed) &&
-         (all_missed_ || context_.peers.Find(sctp::NameOfPeer(tcb)).blamed_at >= missed_since_);
+         (all_missed_ || context_.PeerOf(tcb).blamed_at >= missed_since_);
 }
 
 }  // namespace hitless::health

@@ -28,6 +28,17 @@ struct Context {
 
   PeerTable& peers;
   Verdict& verdict;
+
+  // A mate of 3.0.0 keeps its samples by host alone, and they can be compared only with their like.
+  sctp::Service AsCompared(const sctp::Service& service) const {
+    return mate.format() == FormatLevel::k3_0 ? sctp::Service{} : service;
+  }
+  sctp::Service ServiceOf(const sctp::Tcb& tcb) const { return AsCompared(sctp::Service::Of(config.sctp, tcb)); }
+  uint32_t KeyOf(const sctp::Tcb& tcb) const { return PeerTable::KeyOf(sctp::NameOfPeer(tcb), ServiceOf(tcb)); }
+  uint32_t KeyOf(const sctp::Prober::Answer& answer) const {
+    return PeerTable::KeyOf(answer.peer, AsCompared(answer.service));
+  }
+  const PeerTable::Peer& PeerOf(const sctp::Tcb& tcb) const { return peers.Find(KeyOf(tcb)); }
 };
 
 }  // namespace hitless::health

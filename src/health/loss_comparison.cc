@@ -172,6 +172,12 @@ void LossComparison::Inherit(Side side) {
   machines_[Index(side)].blamed_for = kHeavyRate;
 }
 
+void LossComparison::BlameHolder(Side side) {
+  Inherit(side);
+  machines_[Index(side)].answers = 0;
+  machines_[Index(Other(side))].windows = {};
+}
+
 bool LossComparison::both_lose() const {
   return std::ranges::all_of(machines_, [](const Machine& machine) {
     const Window lately = machine.windows[kLastSeconds].AtWorst();
@@ -182,6 +188,11 @@ bool LossComparison::both_lose() const {
 double LossComparison::RateOf(Side side) const {
   const Machine& machine = machines_[Index(side)];
   return machine.loss == Loss::kNone ? machine.windows[kLastMinutes].rate() : machine.blamed_for;
+}
+
+bool LossComparison::MayLoseMuch(Side side) const {
+  const Window& lately = machines_[Index(side)].windows[kLastSecond];
+  return lately.lost >= kSeveral && lately.rate() >= kHeavyRate / 2;
 }
 
 bool LossComparison::LosesMuch(Side side) const {

@@ -36,6 +36,8 @@ class LossComparison {
   void Forget() { machines_ = {}; }  // The next counts may be those of another process.
   // The former primary found it heavy, and this node may have heard of one loss less.
   void Inherit(Side side);
+  // The other machine's answers have been passing this one's port, and its losses were this one's: see HolderTrial.
+  void BlameHolder(Side side);
   // Whether this machine is to send another of the probes that measure loss.
   // `is_blamed` by the primary, whose count may be a loss ahead of ours. Only many answers can clear us there.
   bool PollProbe(bool is_blamed);
@@ -43,10 +45,12 @@ class LossComparison {
   Loss of(Side side) const {
     return machines_[Index(side)].is_cut_by_size ? Loss::kHeavy : machines_[Index(side)].loss;
   }
-  uint32_t scattered(Side side) const { return machines_[Index(side)].counts.value_or(pair::LossCounts{}).scattered; }
+  pair::LossCounts counts(Side side) const { return machines_[Index(side)].counts.value_or(pair::LossCounts{}); }
   // For which it is blamed, or else of the last minutes.
   double RateOf(Side side) const;
-  bool LosesMuch(Side side) const;  // whatever the mate does, which may be unable to probe
+  bool LosesMuch(Side side) const;    // whatever the mate does, which may be unable to probe
+  bool MayLoseMuch(Side side) const;  // likewise, though it may have been one spell
+  bool is_wary() const { return watch_.AwakeSince(both_lost_at_) < 30s; }  // Both machines have lately lost much.
   // It has been answered since a cut, but not yet often enough to tell the cut's end from luck.
   bool IsMending(Side side) const { return IsMending(machines_[Index(side)]); }
 
@@ -79,7 +83,6 @@ class LossComparison {
   static bool Hurries(const Machine& machine);
   void Judge(Machine& machine, const Machine& mate);
   bool both_lose() const;
-  bool is_wary() const { return watch_.AwakeSince(both_lost_at_) < 30s; }
 
   const pair::Watch& watch_;
   std::array<Machine, 2> machines_;

@@ -139,17 +139,19 @@ void PeerProbes::Discover(const sctp::Store& store) {
 void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin) {
   if (sctp::IsOurs(context_.config.sctp, sctp::NameOfPeer(tcb))) return;  // It joins two of our applications.
   has_had_association_ |= tcb.is_up();
-  const uint32_t key = PeerTable::KeyOf(sctp::NameOfPeer(tcb));
+  const sctp::Service service = context_.ServiceOf(tcb);
+  const uint32_t key = PeerTable::KeyOf(sctp::NameOfPeer(tcb), service);
   auto found = table_.peers.find(key);
   if (found == table_.peers.end()) {
     if (!sctp::TakesHeartbeats(tcb) && table_.peers.size() >= kWitnessesKept) return;
-    found = table_.peers.try_emplace(key).first;
+    auto caller = table_.peers.extract(PeerTable::KeyOf(sctp::NameOfPeer(tcb)));
+    found = table_.peers.try_emplace(key, caller ? std::move(caller.mapped()) : Peer{}).first;
     FollowRoutes(found->second, tcb);
   }
   Peer& peer = found->second;
   if (!sctp::TakesHeartbeats(tcb)) return;
   for (const sctp::PeerAddress& address : tcb.addresses.list) {  // It may have come back under another name.
-    const auto former = peer.seen_in_pass == 0 ? table_.peers.find(PeerTable::KeyOf(address.ip)) : found;
+    const auto former = peer.seen_in_pass == 0 ? table_.peers.find(PeerTable::KeyOf(address.ip, service)) : found;
     if (former == found || former == table_.peers.end()) continue;
     if (FindEstablished(store, former->second.association, address.ip) == nullptr)
       peer = std::exchange(former->second, {});
@@ -169,6 +171,7 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   const std::optional<Side> was_unheard = std::exchange(peer.unheard, std::nullopt);
   for (const Side side : {Other(self()), self()}) {
     if (heard[Index(side)]) peer.heard_in_pass[Index(side)] = pass_;
+    if (heard[Index(side)]) peer.heard_on[Index(side)] = tcb.id;
     if (peer.heard_in_pass[Index(side)] + 1 < pass_ && !context_.steering.is_plain()) peer.unheard = side;
   }
   if (peer.unheard != was_unheard || peer.wall != Wall::kUnknown) peer.from_mates_address = {};
@@ -220,6 +223,7 @@ void PeerProbes::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
     way->should_work |= !expected.empty();
   }
   static_cast<sctp::Prober::Target&>(peer) = sctp::Prober::Target::Of(tcb);
+  peer.service = context_.ServiceOf(tcb);
   peer.preferred = tcb.steering.peer_primary;
   peer.voter = Crc32c(tcb.peer.name.empty() ? peer.name.bytes() : AsBytes(tcb.peer.name));
 }
@@ -376,11 +380,12 @@ void PeerProbes::AskAnybody(const sctp::Store& store) {
 
 // The answers to a floating address come through the mate, which is no witness against itself.
 void PeerProbes::AskFromOwnAddress(const Peer& peer, const Way& way) {
-  const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, self(), way.remote.family());
-  if (own == nullptr || way.routes.empty() || !can_send()) return;
+  if (way.routes.empty() || !can_send()) return;
   sctp::Route route = way.routes.front();
-  route.local = *own;
-  prober_.Ask(peer, route, context_.watch.now(), /*full_size=*/false);
+  for (const IpAddress& own : context_.config.sctp.addresses[Index(self())]) {
+    route.local = own;
+    if (own.family() == way.remote.family()) prober_.Ask(peer, route, context_.watch.now(), /*full_size=*/false);
+  }
 }
 
 void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
@@ -454,7 +459,7 @@ bool PeerProbes::Send(const sctp::Store& store, const sctp::Tcb* tcb, const Peer
 
 void PeerProbes::OnAnswer(const sctp::Prober::Answer& answer) {
   const pair::Watch& watch = context_.watch;
-  const auto found = table_.peers.find(PeerTable::KeyOf(answer.peer));
+  const auto found = table_.peers.find(context_.KeyOf(answer));
   if (found == table_.peers.end() || answer.asked_at > watch.now()) return;
   Peer& peer = found->second;
   pair::LossCounts news, uncounted;
@@ -474,7 +479,8 @@ void PeerProbes::OnAnswer(const sctp::Prober::Answer& answer) {
   }
   const size_t row = answer.stateless ? 1 : 0;
   Way* const way = peer.WayTo(answer.remote);
-  if (way != nullptr && way->rows[row].tally.OnAnswer(watch, answer.asked_at, answer.full_size, news)) {
+  const bool is_walled = peer.wall == Wall::kPresent;
+  if (way != nullptr && way->rows[row].tally.OnAnswer(watch, answer.asked_at, answer.full_size, news, is_walled)) {
     way->should_work = true;
     Report(peer, *way, answer.stateless, Outcome::kAnswered);
   }
@@ -484,7 +490,7 @@ void PeerProbes::OnAnswer(const sctp::Prober::Answer& answer) {
 }
 
 void PeerProbes::OnDirectAnswer(const sctp::Prober::Answer& answer) {
-  const auto found = answer.from_mates_address ? table_.peers.find(PeerTable::KeyOf(answer.peer)) : table_.peers.end();
+  const auto found = answer.from_mates_address ? table_.peers.find(context_.KeyOf(answer)) : table_.peers.end();
   Way* const way = found != table_.peers.end() ? found->second.WayTo(answer.remote) : nullptr;
   if (way == nullptr) return;
   const AwakeTime now = context_.watch.awake();
@@ -521,13 +527,13 @@ void PeerProbes::SettleWall(Peer& peer) {
     peer.wall = Wall::kAbsent;
   } else if (is_answered == is_ours && held_for >= context_.config.pair.address_move + 150ms + 2 * round_trip_ &&
              (is_ours ? peer.any.rows[0].tally : borrowed).failures() >= kRoundsToShowWall) {
-    Report({.peer = PeerTable::KeyOf(peer.name), .outcome = Outcome::kAnswered, .is_walled = true});
+    Report({.peer = PeerTable::KeyOf(peer), .outcome = Outcome::kAnswered, .is_walled = true});
   }
 }
 
 void PeerProbes::Report(const Peer& peer, const Way& way, bool stateless, Outcome outcome) {
   const bool is_walled = peer.wall == Wall::kPresent && context_.membership.role() == pair::Role::kPrimary;
-  Report({PeerTable::KeyOf(peer.name), PeerTable::KeyOf(way), stateless, outcome, is_walled});
+  Report({PeerTable::KeyOf(peer), PeerTable::KeyOf(way), stateless, outcome, is_walled});
 }
 
 void PeerProbes::Report(const pair::Sample& sample) {
@@ -538,11 +544,16 @@ void PeerProbes::Report(const pair::Sample& sample) {
 void PeerProbes::Count(const pair::LossCounts& news, const Peer& peer) {
   // Its answers pass the mate's port too, whose losses would hide among ours.
   if (peer.Shuns(self()) && table_.found().machines[Index(self())].may_be_walled_off == false) return;
+  const bool passes_mate = peer.Shuns(self()) && context_.watch.AwakeSince(lacked_an_address_at_) < kRoundIsSettledIn;
+  if (passes_mate && table_.loss.of(Other(self())) == Loss::kHeavy) return;
   // While both machines have an address, some peers answer to the wrong one. A trial of a known fault has no other
-  // time.
-  const bool is_contested = context_.watch.AwakeSince(mate_had_ours_at_) < kRoundIsSettledIn;
+  // time. Nor has a holder whose losses make its mate borrow the address again and again. Its rounds are excused then.
+  const bool was_lent = context_.watch.now() < context_.steering.loan().lent_until() + 2 * kRoundIsSettledIn;
+  const bool is_contested =
+      context_.watch.AwakeSince(mate_had_ours_at_) < kRoundIsSettledIn && !(was_lent && peer.Shuns(Other(self())));
   if (is_contested && context_.verdict.ReachesAllPeers(self())) return;
-  if (context_.load.WasLateSince(context_.watch.now() - kRoundIsSettledIn))
+  // Its answers count around a loan, though its failures are excused. That must not make the mate look worse.
+  if (passes_mate || context_.load.WasLateSince(context_.watch.now() - kRoundIsSettledIn))
     counts_.missed_while_late += news.missed_while_late;
   counts_.answered += news.answered;
   counts_.scattered += news.scattered;

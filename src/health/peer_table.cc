@@ -34,21 +34,25 @@ std::optional<Outcome> SettledOutcome(const PeerTable::Peer& peer, const PeerTab
   return row.latest(side) == Outcome::kSilent && row.failures(side) <= kQuickRetries ? std::nullopt : row.latest(side);
 }
 
-bool HolderFailsOn(const PeerTable::Peer& peer) {
+// Where both machines lose many packets, a short run of failures is chance. So is one whose rounds fail in different
+// ways.
+bool HolderFailsOn(const PeerTable::Peer& peer, const LossComparison& loss) {
   const int failures = peer.any.rows[0].failures(Other(*peer.unheard));
-  return peer.holder_had_failed > 0 && failures >= peer.holder_had_failed + kQuickRetries;
+  return peer.holder_had_failed > 0 &&
+         failures >= peer.holder_had_failed + (loss.is_wary() ? PeerTable::kRoundsOfInquiry : kQuickRetries);
 }
 
-// If the holder of the dialled address drops that peer's packets, the other machine is answered only during a loan.
-// Once may be the peer's return from an outage. Twice, with more of the holder's failures between, is not.
-void JudgeHolder(PeerTable::Peer& peer, Side sampled, AwakeTime now) {
+// If the holder of the dialled address drops that peer's packets, or the large ones, the other machine is answered only
+// during a loan. Once may be the peer's return from an outage. Twice, with more of the holder's failures between, is
+// not.
+void JudgeHolder(PeerTable::Peer& peer, Side sampled, const LossComparison& loss, AwakeTime now) {
   PeerTable::Row& row = peer.any.rows[0];
   const Side holder = Other(*peer.unheard);
   const int failures = row.failures(holder);
-  if (failures <= kQuickRetries || row.latest(holder) != Outcome::kSilent) return void(peer.holder_had_failed = 0);
+  if (failures <= kQuickRetries) return void(peer.holder_had_failed = 0);
   if (sampled == holder || row.latest(sampled) != Outcome::kAnswered) return;
   if (peer.holder_had_failed == 0) peer.holder_had_failed = failures;
-  if (HolderFailsOn(peer)) row.BlameAfter(0, holder, now);
+  if (HolderFailsOn(peer, loss)) row.BlameAfter(0, holder, now);
 }
 
 }  // namespace
@@ -56,6 +60,13 @@ void JudgeHolder(PeerTable::Peer& peer, Side sampled, AwakeTime now) {
 PeerTable::Way* PeerTable::Peer::WayTo(const IpAddress& remote) {
   const auto found = std::ranges::find(ways, remote, &Way::remote);
   return found == ways.end() ? nullptr : &*found;
+}
+
+uint32_t PeerTable::KeyOf(const IpAddress& name, const sctp::Service& service) {
+  const uint32_t floating = service.floats_on ? 1 + Index(*service.floats_on) : 0;
+  const uint32_t number = uint32_t{service.port} << 8 | floating << 1 | (service.transport == sctp::Transport::kIp);
+  constexpr uint32_t kSpread = 0x9e3779b1;
+  return std::max(Crc32c(name.bytes()) + number * kSpread, 1U);
 }
 
 void PeerTable::Note(Side side, const pair::Sample& sample) {
@@ -88,10 +99,11 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   const bool was_away = std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsOfOutage;
   if (was_away && now >= peer.blamed_at + kLongestReliance) row.returned_at = now;
   if (outcome == Outcome::kAnswered && row.Blames(side, now) && !row.IsSilentToBoth()) mended_at_[Index(side)] = now;
+  if (side != peer.unheard && &row == &peer.any.rows[0] && row.latest(side) != outcome) peer.holder_had_failed = 0;
   row.Note(side, outcome, now);
   // A peer that has forgotten the association ignores both addresses, whether or not it has a wall.
   if (peer.wall == Wall::kAbsent && peer.any.rows[0].IsSilentToBoth()) peer.wall = Wall::kUnknown;
-  if (&row == &peer.any.rows[0] && peer.wall == Wall::kPresent && peer.unheard) JudgeHolder(peer, side, now);
+  if (&row == &peer.any.rows[0] && peer.wall == Wall::kPresent && peer.unheard) JudgeHolder(peer, side, loss, now);
   if (sample.way == 0 && row.DoesWorse(side) && MayBlame(peer, side)) {
     ++rounds_missed_[Index(side)];
     loss.NoteMiss(side);
@@ -178,9 +190,12 @@ void PeerTable::Judge(Peer& peer) {
   }
   if (peer.is_required && peer.wall == Wall::kPresent && !peer.pause) peer.pause = kPauseBehindWall * slowdown();
   survey_.came_in_at = std::min(survey_.came_in_at, CameInAt(peer));
-  if (peer.is_required && peer.Shuns(self_) && SettledOutcome(peer, peer.any, Other(self_)) == Outcome::kSilent) {
+  const bool shuns_us = peer.is_required && peer.Shuns(self_);
+  survey_.is_shunned |= shuns_us;
+  survey_.lags_behind_holder |= shuns_us && peer.any.rows[0].Doubts(self_, watch_.awake());
+  if (shuns_us && peer.any.rows[0].failures(Other(self_)) > kQuickRetries) {
     survey_.lost_peer_answered_at = std::max(survey_.lost_peer_answered_at, peer.answered_at);
-    survey_.awaits_second_trial |= HolderFailsOn(peer) && !peer.any.rows[0].Blames(Other(self_), watch_.awake());
+    survey_.awaits_second_trial |= HolderFailsOn(peer, loss) && !peer.any.rows[0].Blames(Other(self_), watch_.awake());
   }
   const auto is_known = [&](const Way& way) { return SettledOutcome(peer, way, Other(self_)).has_value(); };
   survey_.awaits_mate |= CameInAt(peer) == kLongAgoAwake && !std::ranges::all_of(peer.ways, is_known);
@@ -318,7 +333,7 @@ pair::PeerReach PeerTable::of(Side side) const {
   found.may_be_ignored = MayBeWalledOff(side);
   found.is_in_doubt |= some_live && loss.IsMending(side);
   found.loses_some = some_live && loss.of(side) == Loss::kLight;
-  found.lost = loss.scattered(side) + rounds_missed_[Index(side)];
+  found.lost = loss.counts(side).scattered + rounds_missed_[Index(side)];
   found.unproven_for = watch_.AwakeSince(found_.is_whole ? std::min(machine.proven_at, watch_.awake()) : kLongAgoAwake);
   return found;
 }
@@ -345,9 +360,9 @@ void PeerTable::NoteFindings(Side side, const pair::PeerReach& reach, pair::Find
   }
 }
 
-const PeerTable::Peer& PeerTable::Find(const IpAddress& name) const {
+const PeerTable::Peer& PeerTable::Find(uint32_t key) const {
   static const Peer kNone;
-  const auto found = peers.find(KeyOf(name));
+  const auto found = peers.find(key);
   return found == peers.end() ? kNone : found->second;
 }
 

@@ -30,6 +30,8 @@ enum class Wall : uint8_t {
   kPresent,  // Both machines then probe from the dialled address, and its holder passes the answers on.
 };
 
+// Evidence counts only for what it has tested. So a *peer*, here, is one host's associations with one sctp::Service.
+//
 // Both machines' samples of each peer, and what follows from them. Only the primary's conclusions are the pair's. The
 // standby draws the same ones, to know what to probe quickly and to have the evidence when it becomes the primary.
 class PeerTable {
@@ -59,9 +61,10 @@ class PeerTable {
       return IsMeasuredStatelessly() && (preferred != side || &way != &any);
     }
 
-    AssociationId association;  // any of its own will do
-    AssociationId probed_on;    // none, if the last round was stateless
-    int tested_paths = 0;       // that it had then
+    AssociationId association;              // any of its own will do
+    std::array<AssociationId, 2> heard_on;  // by Side: one that has been answered at that machine's address
+    AssociationId probed_on;                // none, if the last round was stateless
+    int tested_paths = 0;                   // that it had then
     uint32_t voter = 0;  // The addresses of a peer that the configuration names are one switch, and have one vote.
     bool is_required = false;       // Both machines must keep showing that they reach it.
     bool may_hold_answers = false;  // see sctp::ShutWindows
@@ -104,9 +107,11 @@ class PeerTable {
     bool does_better =
         false;  // This machine reaches a peer for which the mate is blamed, and which has not died since.
     bool suspects_wall = false;
+    bool is_shunned = false;             // Some peer takes only the mate's address.
+    bool lags_behind_holder = false;     // One of those answers the mate better than this machine.
     AwakeTime came_in_at = kNeverAwake;  // the oldest, of the live ways that shun this machine
     bool awaits_mate = false;            // to know what size of answer one of those should bring
-    // Of the peers that shun this machine and are silent to the mate, the latest answer to either.
+    // Of the peers that shun this machine and that the mate fails to reach, the latest answer to either.
     AwakeTime lost_peer_answered_at = kLongAgoAwake;
     bool awaits_second_trial = false;  // The mate would be blamed if one of those answered this machine again.
     sctp::Ways broken_ways;            // those of this machine's that are silent, unlike the mate's
@@ -119,8 +124,9 @@ class PeerTable {
 
   static constexpr size_t kPeersPerStep = 1050;
   static constexpr int kRoundsOfInquiry = 20;  // after which nobody is taken to be there
-  // Two peers that share a key are probed as one.
-  static uint32_t KeyOf(const IpAddress& name) { return std::max(Crc32c(name.bytes()), 1U); }
+  // Two peers that share a key are probed as one. Without a service, it is that of a host whose service is unknown.
+  static uint32_t KeyOf(const IpAddress& name, const sctp::Service& service = {});
+  static uint32_t KeyOf(const Peer& peer) { return KeyOf(peer.name, peer.service); }
   static uint16_t KeyOf(const Way& way) { return way.remote == IpAddress{} ? 0 : 1 + KeyOf(way.remote) % UINT16_MAX; }
 
   PeerTable(Side self, const pair::Watch& watch) : loss(watch), self_(self), watch_(watch) {}
@@ -138,7 +144,7 @@ class PeerTable {
   pair::PeerReach of(Side side) const;
   void NoteFindings(Side side, const pair::PeerReach& reach, pair::Findings& findings) const;
   const Survey& found() const { return found_; }
-  const Peer& Find(const IpAddress& name) const;  // an empty one, if there is none
+  const Peer& Find(uint32_t key) const;  // an empty one, if there is none
   bool IsSilent(Side side, const IpAddress& remote) const {
     return found_.machines[Index(side)].silent.contains(remote);
   }
@@ -146,6 +152,10 @@ class PeerTable {
   // Since this machine was last cut off from all the peers, which is over.
   bool OwesRound(const Peer& peer) const {
     return peer.probed_at <= cut_off_at_[Index(self_)] && !anybody.Blames(self_, watch_.awake());
+  }
+  // No blame follows from that, since the answers of a peer that shuns this machine must pass both machines' ports.
+  bool MayMissWalledPeers() const {
+    return found_.lags_behind_holder || (found_.is_shunned && anybody.Doubts(self_, watch_.awake()));
   }
   bool HasLostNetwork() const;
   // Whether this machine alone misses all the peers of one network, and they are several.

@@ -19,7 +19,9 @@ class ProbeTally {
   }
 
   // Returns whether the answer is new proof, however late it is. A peer may repeat an answer for ever.
-  bool OnAnswer(const pair::Watch& watch, Instant asked_at, bool full_size, pair::LossCounts& counts) {
+  // `is_walled`: no other way can show meanwhile that the peer is there, so a longer silence may still be loss.
+  bool OnAnswer(const pair::Watch& watch, Instant asked_at, bool full_size, pair::LossCounts& counts,
+                bool is_walled = false) {
     const auto round = std::ranges::find(pending_, asked_at, &Pending::sent_at);
     if (!full_size && round != pending_.end()) round->outcome = pair::Outcome::kOnlySmall;
     if (full_size && round != pending_.end()) {
@@ -28,7 +30,7 @@ class ProbeTally {
     }
     if (!full_size || asked_at <= proven_at_ || asked_at > watch.now()) return false;
     if (has_answered() && failing_since_ > ended_at_ && asked_at > failed_at_ &&
-        asked_at - failing_since_ <= kShortestCut)
+        asked_at - failing_since_ <= (is_walled ? kShortestCutBehindWall : kShortestCut))
       counts.scattered += failures_;
     failures_ = 0;
     proven_at_ = asked_at;
@@ -65,6 +67,7 @@ class ProbeTally {
 
  private:
   static constexpr Duration kShortestCut = 300ms;
+  static constexpr Duration kShortestCutBehindWall = 1s;
   static constexpr Duration kLeastTimeout = 50ms;
 
   struct Pending {

@@ -23,6 +23,7 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   if (answer && answer->kind == kPortProbe) port_.OnProbe(datagram, answer->full_size);
   if (answer && answer->came_from_mate) return true;
   if (answer && answer->kind == kOurs) probes_.OnDirectAnswer(*answer);
+  if (answer && answer->kind == kOurs) holder_.OnDirectAnswer(*answer);
   if (answer && answer->kind == kMates && !context_.steering.Holds(Other(self()))) {
     prober_.PassToMate(datagram, context_.config.digests.udp_port);
     relay_(datagram);
@@ -33,6 +34,7 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
 // An answer that comes over the link has not passed our port. So it counts only while other peers test that, or trials
 // of the way in where the mate cannot, or if it is a router with a sound way to us that has chosen the mate.
 void SelfTest::OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram) {
+  if (wire::SeemsToBeginWith(wire::ChunkType::kAbort, datagram.packet)) ++relayed_aborts_;
   const auto answer = prober_.Answered(store, datagram);
   if (!answer || answer->kind != sctp::Prober::Answer::Kind::kOurs) return;
   adoption_.OnAnswer(*answer, /*is_direct=*/false);
@@ -56,7 +58,7 @@ bool SelfTest::DrivesAway(const sctp::Store& store, const sctp::Datagram& datagr
   const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram);
   if (!tcb || !tcb->steering.HasReached(Other(context_.config.pair.side))) return false;
   std::optional<AwakeTime> since;
-  for (const PeerTable::Way& way : context_.peers.Find(sctp::NameOfPeer(*tcb)).ways) {
+  for (const PeerTable::Way& way : context_.PeerOf(*tcb).ways) {
     const bool is_probed = std::ranges::count(way.routes, datagram.route.local, &sctp::Route::local) > 0;
     if (way.remote == datagram.route.remote && is_probed) since = way.narrow_since;
   }
@@ -87,6 +89,9 @@ void SelfTest::Step(const sctp::Store& store, const mailbox::Store& mailboxes, b
   probes_.Step(store, state);
   const bool is_testing = state == PeerProbes::State::kProbing && !host_.steers_late;
   way_in_.Step(is_testing && context_.verdict.ReachesAllPeers(self()), probes_.round_trip());
+  holder_.Step(store, is_testing && context_.verdict.ReachesAllPeers(self()), probes_.round_trip());
+  if (holder_.blames_mate()) context_.peers.loss.BlameHolder(Other(self()));
+  if (paired_as_ && mate_fitness().blames_holder) context_.peers.loss.BlameHolder(self());
   adoption_.Step(store, is_testing && !host_.diverts && MayTryRoute(), probes_.round_trip());
   if (!context_.peers.MayBeWalledOff(self())) unwalled_at_ = context_.watch.awake();
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
@@ -106,6 +111,7 @@ void SelfTest::Step(const sctp::Store& store, const mailbox::Store& mailboxes, b
   fitness_.digests = context_.config.digests;
   fitness_.unknown_addresses = needs_.unknown_addresses();
   fitness_.awaits_confirmations = confirmations_.are_awaited();
+  fitness_.blames_holder = holder_.blames_mate();
   fitness_.diverts = host_.diverts;
 }
 
@@ -183,7 +189,7 @@ pair::PeerReach SelfTest::ReachOf(Side side) const {
                                context_.peers.anybody.failures(side) < PeerTable::kRoundsOfInquiry;
   const bool is_excused = (may_be_shut_out && context_.peers.MayBeWalledOff(side)) || HasLentAddress(side);
   pair::PeerReach found = context_.peers.of(side);
-  found.failed_paths = context_.counters.path_failures;
+  found.failed_paths = context_.counters.path_failures + relayed_aborts_;  // The path may have failed long ago.
   // Behind such walls the standby has no answers to compare ours with. But it no longer finds us on the segment.
   if (side == self() && paired_as_ == pair::Role::kPrimary && context_.peers.MayBeWalledOff(Other(side)) &&
       !mate.hears_segment && context_.steering.adopting() &&
@@ -212,7 +218,7 @@ pair::Steering::Probed SelfTest::probed() const {
           .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
           .mate_listens_elsewhere = MateListensElsewhere(),
           .mate = ReachOf(Other(self())),
-          .wants_loan = way_in_.wants_loan() || adoption_.wants_loan(),
+          .wants_loan = way_in_.wants_loan() || adoption_.wants_loan() || holder_.wants_loan(),
           .host_is_late = host_.steers_late,
           .awaits_hook = host_.awaits_hook};
 }

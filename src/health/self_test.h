@@ -7,6 +7,7 @@
 #include "health/context.h"
 #include "health/exposure_count.h"
 #include "health/giving_way.h"
+#include "health/holder_trial.h"
 #include "health/own_route.h"
 #include "health/peer_probes.h"
 #include "health/port_check.h"
@@ -79,7 +80,7 @@ class SelfTest {
   void FillIn(pair::NodeStatus& status, bool is_primary);
   bool IsPaired() const;  // The record names both nodes.
   // Shows in each association what the probes have found of its peer.
-  void Amend(std::span<sctp::AssociationStatus> associations) const;
+  void Amend(const sctp::Store& store, std::span<sctp::AssociationStatus> associations) const;
   pair::Steering::Probed probed() const;
 
  private:
@@ -116,6 +117,7 @@ class SelfTest {
   OwnRoute own_route_{context_};
   WayInCheck way_in_{context_};
   AdoptionCheck adoption_{context_, prober_};
+  HolderTrial holder_{context_, prober_};
   AssociationNeeds needs_{context_};
   Confirmations confirmations_{context_};
   ExposureCount exposure_{context_};
@@ -135,6 +137,7 @@ class SelfTest {
   AwakeTime mate_heard_segment_at_ = kLongAgoAwake;
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;
+  uint64_t relayed_aborts_ = 0;
   bool gave_way_ = false;
   GivingWay giving_way_{context_.watch};
 };

@@ -23,6 +23,8 @@ void SelfTest::Conclude(NodeSamples samples, ExposureCount::Describe describe) {
   } else if (context_.membership.role() == pair::Role::kStandby && hears_mate && mate.verdict) {
     context_.verdict = Verdict(*mate.verdict);
     if (samples.why_out_of_sync) context_.verdict.Doubt(*std::move(samples.why_out_of_sync));
+  } else if (context_.membership.role() == pair::Role::kStandby && hears_mate && mate.role == pair::Role::kStandby) {
+    context_.verdict.Doubt("the roles are changing");  // The next primary must know what the last one has found.
   } else {
     context_.verdict = Verdict({Other(self()), samples.why_out_of_sync.value_or("the roles are changing"), {}});
   }
@@ -122,11 +124,11 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
 }
 
 // The engine tests an idle path only every `heartbeat_interval`.
-void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
+void SelfTest::Amend(const sctp::Store& store, std::span<sctp::AssociationStatus> associations) const {
   if (!IsPaired()) return;
   constexpr int kRoundsToFail = 4;
   for (sctp::AssociationStatus& association : associations) {
-    const PeerTable::Peer& peer = context_.peers.Find(association.peer.origin);
+    const PeerTable::Peer& peer = context_.PeerOf(*store.table().Find(association.id));
     const PeerTable::Row& row = peer.any.rows[0];
     association.is_internal = sctp::IsOurs(context_.config.sctp, association.peer.origin);
     // With thousands of peers, an association's own timeouts show that seconds before the probes do.
@@ -152,7 +154,7 @@ void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
     const bool misses_all = reach.reach == pair::Reach::kCutOff && !reach.misses_peers;
     const bool is_ours_to_test = side == self() || !context_.steering.Holds(side) || context_.steering.shadows();
     for (sctp::AssociationStatus& association : associations) {
-      const PeerTable::Peer& peer = context_.peers.Find(association.peer.origin);
+      const PeerTable::Peer& peer = context_.PeerOf(*store.table().Find(association.id));
       if (misses_all || peer.any.rows[0].Blames(side, context_.watch.awake())) association.reaches[Index(side)] = false;
       // One machine finds a peer to be away a round before the other does.
       if (peer.any.rows[0].IsSilentToBoth() && !association.is_peer_away) continue;

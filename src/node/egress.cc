@@ -51,10 +51,14 @@ void Egress::Transmit(sctp::Datagram datagram) {
 // Only a heavy load makes lists. They would add half to the log's one stream, so they leave from here wherever they
 // may. That takes evidence that this machine reaches their peers: an answer from each, and no probe to the contrary.
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
-  const bool reaches_peers = !packets->is_untried && context_.verdict.ReachesAllPeers(context_.config.pair.side);
+  const bool reaches_peers = !packets->is_untried && ReachesPeers();
   const bool needs_mate = !MaySendAsMate() || (MateServes() && !reaches_peers);
   if (IsOwn(packets->local) || !needs_mate) return context_.environment.SendPackets(packets);
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
+}
+
+bool Egress::ReachesPeers() const {
+  return context_.verdict.ReachesAllPeers(context_.config.pair.side) && !context_.peers.MayMissWalledPeers();
 }
 
 bool Egress::MaySendAsMate() const {
@@ -64,8 +68,7 @@ bool Egress::MaySendAsMate() const {
 // The log needs all of a link that has lately been the limit, and with adoption the packets can do without it.
 bool Egress::SparesLink() const {
   constexpr Duration kLately = 10s;
-  if (!context_.config.pair.adoption || !mate_ || !context_.verdict.ReachesAllPeers(context_.config.pair.side))
-    return false;
+  if (!context_.config.pair.adoption || !mate_ || !ReachesPeers()) return false;
   const flow::LinkGauge& link = mate_->link_gauge();
   return link.pressed_for() > 0s || context_.watch.AwakeSince(link.lasted_until()) < kLately;
 }

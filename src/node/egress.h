@@ -34,6 +34,7 @@ class Egress {
   };
 
   void Send(Samples samples);
+  bool ReachesPeers() const;
   bool SparesLink() const;
   bool MaySendAsMate() const;
 

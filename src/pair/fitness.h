@@ -27,7 +27,7 @@ struct PeerReach {
   Duration unproven_for{};      // at most, of the peers that it must reach
   bool is_in_doubt = false;     // It has done worse with some peer, and there are no more rounds to settle that.
   bool may_be_ignored = false;  // Every peer may take only its mate's address.
-  uint64_t failed_paths = 0;    // of any association, ever
+  uint64_t failed_paths = 0;    // of any association, ever, with each rejection of the standby's packets
 };
 
 // Of the settings in which a standby must be like its primary.
@@ -53,6 +53,7 @@ struct Fitness {
   uint64_t unknown_addresses = 0;
   bool awaits_confirmations = false;  // see health::Confirmations
   bool diverts = false;               // It draws the mate's address for a moment, to try its route.
+  bool blames_holder = false;         // see health::HolderTrial
 
   friend bool operator==(const Fitness&, const Fitness&) = default;
 };

@@ -109,6 +109,8 @@ struct NodeStatus {
            fitness.applications.roster, fitness.applications.listed, self.exposed_associations, fitness.digests.others);
     // Version 2.0.1 ends here.
     if (self.reading.record) append(self.reading.record->lineage.id);
+    // Version 3.0.0 ends here.
+    append(fitness.blames_holder);
   }
 };
 

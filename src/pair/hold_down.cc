@@ -29,6 +29,7 @@ void HoldDown::Begin(bool mate_gave_way) {
   wait_ = kLeastWait;
   reached_at_ = on_segment_at_ = did_better_at_ = watch_.awake();
   Enter(mate_gave_way ? State::kWithheld : State::kOnTrial);
+  is_mates_own_word_ = mate_gave_way;
 }
 
 void HoldDown::Step(bool is_on_segment, const PeerReach& standby, bool needs_mate, bool does_better) {
@@ -55,7 +56,7 @@ void HoldDown::Step(bool is_on_segment, const PeerReach& standby, bool needs_mat
   const Duration stay = watch_.AwakeSince(entered_at_);
   if (state_ == State::kWithheld) {
     const bool has_no_cause = they_have_died && !standby.half_works;
-    const bool is_well = standby.reach == Reach::kAnswered && !misses_peers;
+    const bool is_well = standby.reach == Reach::kAnswered && !misses_peers && !is_mates_own_word_;
     if (!is_well && !has_no_cause && !needs_mate && stay < (is_asked_ ? kAddressMove : wait_)) return;
     is_asked_ = false;
     lent_at_ = watch_.awake();
@@ -85,6 +86,7 @@ bool HoldDown::IsTrialOver(const PeerReach& standby) const {
 
 void HoldDown::Enter(State state) {
   state_ = state;
+  is_mates_own_word_ = false;
   entered_at_ = watch_.awake();
 }
 

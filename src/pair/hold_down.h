@@ -45,6 +45,7 @@ class HoldDown {
   uint32_t missed_ = 0;
   bool missed_live_peers_ = false;  // at the last step
   bool is_asked_ = false;
+  bool is_mates_own_word_ = false;  // It has just given way, on evidence that this machine's table may lack.
   Duration wait_{};
   bool has_arrived_ = false;  // the address, in this trial
   uint32_t lost_ever_ = 0, losses_ = 0;

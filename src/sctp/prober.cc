@@ -32,6 +32,17 @@ VerificationTag TagOfPortProbes(const Store& store, uint16_t port) {
 
 }  // namespace
 
+Service Service::Of(const Config& config, const Tcb& tcb) {
+  const Identity& identity = tcb.identity;
+  const bool is_accepted = std::ranges::count(config.listeners, identity.local_port, &Listener::port) > 0;
+  Service service{is_accepted ? identity.local_port : identity.peer_port, identity.transport};
+  for (const Side side : kSides) {
+    const auto is_of_side = [&](const IpAddress& ours) { return SideOf(config, ours) == side; };
+    if (std::ranges::all_of(tcb.local_addresses, is_of_side)) service.floats_on = side;
+  }
+  return service;
+}
+
 void Prober::Ask(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size) {
   PacketBuilder packet(tcb, packet_);
   wire::Writer& writer = packet.WriterFor(wire::ChunkType::kHeartbeat);
@@ -44,7 +55,13 @@ void Prober::Ask(const Store& store, const Tcb& tcb, const Route& route, Instant
 void Prober::Ask(const Target& peer, const Route& route, Instant now, bool full_size) {
   if (questions_.size() == kQuestionsRemembered) questions_.pop_front();
   const VerificationTag tag{static_cast<uint32_t>(random_.Next()) | 1};
-  questions_.push_back({tag, {now, peer.name, route.remote, full_size, /*stateless=*/true}});
+  questions_.push_back({tag,
+                        {.asked_at = now,
+                         .peer = peer.name,
+                         .remote = route.remote,
+                         .full_size = full_size,
+                         .stateless = true,
+                         .service = peer.service}});
   const auto ask = [&](uint16_t from_port, uint16_t to_port) {
     wire::Writer writer = wire::BeginPacket(packet_, {from_port, to_port, tag});
     writer.PutChunk(wire::ChunkType::kShutdownAck);
@@ -127,11 +144,14 @@ std::optional<Prober::Answer> Prober::Answered(const Store& store, const Datagra
   const bool is_to_us = SideOf(config_, info->local) == config_.side;
   // With shadowing, the answers to all of the mate's probes reach us too.
   if (!is_borrowed && (info->epoch != kEpochOfProbes || !is_to_us)) return std::nullopt;
-  return Answer{
-      info->sent_at,       NameOfPeer(*tcb), info->remote,
-      info->padding > 0,
-      /*stateless=*/false, is_borrowed,      is_borrowed && is_to_us ? Answer::Kind::kMates : Answer::Kind::kOurs,
-      came_from_mate};
+  return Answer{.asked_at = info->sent_at,
+                .peer = NameOfPeer(*tcb),
+                .remote = info->remote,
+                .full_size = info->padding > 0,
+                .from_mates_address = is_borrowed,
+                .kind = is_borrowed && is_to_us ? Answer::Kind::kMates : Answer::Kind::kOurs,
+                .came_from_mate = came_from_mate,
+                .service = Service::Of(config_, *tcb)};
 }
 
 }  // namespace hitless::sctp

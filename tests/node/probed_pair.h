@@ -20,6 +20,8 @@ class ProbedPair {
     bool is_full_size = false;
     Side address = from;  // whose it is sent from
     size_t size = 0;
+    uint16_t port = 0;  // the pair's
+    uint16_t peer_port = 0;
   };
 
   explicit ProbedPair(int peers = 1, bool adoption = false, std::optional<Side> never_answered = std::nullopt,
@@ -82,7 +84,9 @@ class ProbedPair {
     pair.peer = question.peer;
     const uint32_t tag = more_tags_.contains(question.port) ? more_tags_[question.port] : peers_[question.peer].tag;
     const uint16_t first_port = std::exchange(pair.peer_port, question.port);
+    const uint16_t service_port = std::exchange(pair.service_port, question.service_port);
     pair.FromPeer(to, tag, {sim::ChunkType::kHeartbeatAck, 0, question.information}, question.local);
+    pair.service_port = service_port;
     pair.peer_port = first_port;
   }
   // The first peer gives the primary something to answer.
@@ -138,19 +142,25 @@ class ProbedPair {
     Bytes information;
     Duration answered_at{};
     uint16_t port = 0;  // the peer's
+    uint16_t service_port = 0;
   };
 
   void OnPacket(Side from, const sim::Packet& packet) {
     const sim::Chunk& chunk = packet.chunks.front();
     if (chunk.type != sim::ChunkType::kHeartbeat) return;
     const Side address = pair.last_source.octets.back() == 1 ? Side::kA : Side::kB;
-    const Probe probe{from, peers_[pair.last_destination].number, chunk.value.size() > 600, address,
-                      packet.Build().size()};
+    const Probe probe{from,
+                      peers_[pair.last_destination].number,
+                      chunk.value.size() > 600,
+                      address,
+                      packet.Build().size(),
+                      packet.source_port,
+                      packet.destination_port};
     full_size_probes[Index(from)] += probe.is_full_size ? 1 : 0;
     if (!is_answered(probe)) return;
     const Side holder = address == from && !follows_announcements ? from : pair.announced_by[Index(address)];
     questions_.push_back({all_routes_lead_to.value_or(holder), pair.last_source, pair.last_destination, chunk.value,
-                          now + round_trip[Index(from)], packet.destination_port});
+                          now + round_trip[Index(from)], packet.destination_port, packet.source_port});
   }
 
   std::map<IpAddress, Peer> peers_;

@@ -51,6 +51,13 @@ TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForATrialEveryFewSecon
   EXPECT_FALSE(hold_down_.withholds());
 }
 
+TEST_F(StandbysAddress, StaysAwayFromAMateThatHasGivenWayThoughThisNodeHadYetToBlameIt) {
+  standby_.reach = Reach::kAnswered;
+  hold_down_.Begin(/*mate_gave_way=*/true);
+  EXPECT_EQ(Stays(), 3500ms);
+  EXPECT_EQ(Stays(), kForGood);
+}
+
 // A peer with RFC 9260's timers would time out a second time, after which it waits 4 s.
 TEST_F(StandbysAddress, IsLentToAPortThatStillLosesPacketsForLessThanThePeersTimeout) {
   standby_.half_works = true;

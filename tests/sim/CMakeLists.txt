@@ -51,6 +51,7 @@ add_test(NAME sim.serves_through_nats_and_firewalls COMMAND hitless-sim --class 
          "wall: stopped a packet to a peer" "wall: rejected a heartbeat" "wall: stopped a packet to a gateway")
 add_test(NAME sim.serves_one_floating_address COMMAND hitless-sim --floating --class single --seeds 100)
 add_test(NAME sim.keeps_a_floating_address_through_any_cuts COMMAND hitless-sim --floating --class cuts --seeds 128)
+add_test(NAME sim.has_a_witness_for_a_floating_address_on_two_networks COMMAND hitless-sim --floating --class cuts --seed 1070)
 add_test(NAME sim.survives_races COMMAND hitless-sim --class races --seeds 150)
 add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
 add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60)
@@ -107,11 +108,9 @@ add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slo
 add_test(NAME sim.known_bug_choked_link COMMAND hitless-sim --class chokes --seeds 50 --known-bug " stalled for ")
 add_test(NAME sim.serves_a_new_peer_that_a_busy_primary_misses COMMAND hitless-sim --class single --shards --seed 3400008919)
 add_test(NAME sim.serves_a_returning_peer_that_a_busy_primary_misses COMMAND hitless-sim --class churn --shards --seed 3400001783)
-add_test(NAME sim.known_bug_floating_address_on_a_bad_port COMMAND hitless-sim --floating --class ports --seed 6800018 --seeds 7
-         --known-bug "promise 3: ")
+add_test(NAME sim.takes_a_floating_address_from_a_bad_port COMMAND hitless-sim --floating --class ports --settings shipped --seed 6800018 --seeds 60)
 add_test(NAME sim.stops_a_deposed_primary_without_a_loss COMMAND hitless-sim --class stops --seed 5300028761 --seeds 1)
-add_test(NAME sim.known_bug_blame_outlasts_the_repair COMMAND hitless-sim --class verdicts --seed 5300007343 --seeds 1
-         --known-bug "5 s after the pair was mended")
+add_test(NAME sim.ends_the_blame_soon_after_the_repair COMMAND hitless-sim --class verdicts --seed 5300007343 --seeds 1)
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --settings varied --seed 2208 --seeds 40
          --reach "load: a slow link was shown")
 add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --settings varied --seed 5100036 --seeds 8

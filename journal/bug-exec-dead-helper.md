@@ -9,6 +9,8 @@ Found by the outside test of `hitless exec` (exec-3, exec-3b).
 **Fix.** The library reports each fork, spawn, exec and exit, and each status that a wait returns. `Descendants` holds a pidfd for each process. One that ends without a word has died, and under `rest` the program does not rest while a word is awaited.
 A rest that needs proof also reads each thread's list of children, so no way of starting a process can hide one.
 
+**A mistake on the way.** A death before the first read is passed over. At first the sidecar went by the reads that it had collected, and so missed a quick failure over the very first message, in 2 of 20 runs on a busy host, and in 40 of 40 with the sidecar at idle priority. `test_a_helper_fails_over_the_first_read*` shows it in about every second run.
+
 **Rejected.**
 - To stop `exit_group` in the seccomp filter, which would see static helpers too. Once the sidecar has gone that call fails, and libc then crashes the process.
 - To count every failure. A shell's `grep` fails as a matter of course, so a status counts only for a child of the program's own processes, and only under `rest`. Under the other contracts no rest finishes a message, and a false death would keep a minute of copies for three days.

@@ -193,7 +193,7 @@ class Supervisor : private OpenWork {
 
   void NoteDeadDescendants() {
     if (descendants_.awaits_word()) door_.HearAll();
-    if (descendants_.TakeDeath(Now()) && stack_->counters().messages_read != 0) stack_->commits().OnProcessDied();
+    if (descendants_.TakeDeath(Now())) stack_->OnDescendantDied();
   }
 
   void OnVisit(Visit visit) {

@@ -49,6 +49,12 @@ void Stack::OnProcessDied(pid_t process) {
   AtPresent().commits.OnProcessDied();
 }
 
+// Before the first read it can have held nothing. That read may not have been collected yet.
+void Stack::OnDescendantDied() {
+  AtPresent().inflow.CollectReads();
+  if (context_.counters.messages_read != 0) context_.commits.OnProcessDied();
+}
+
 // A socket that this process was the last to use, and that has gone though the process lives, was closed on exec.
 void Stack::OnProgramReplaced(pid_t process) {
   for (Socket& socket : AtPresent().sockets.all()) {

@@ -16,6 +16,7 @@ class Stack {
   void OnVisit(Visit visit);
   void OnPipe(uint32_t index, uint32_t events);
   void OnProcessDied(pid_t process);
+  void OnDescendantDied();
   void OnProgramReplaced(pid_t process);  // by an exec
   void OnGateway();
   // Returns when the next is due.

@@ -1,5 +1,6 @@
 """Under `rest` a message is finished only when nothing of the program can still have it in hand."""
 
+import os
 import time
 
 import pytest
@@ -98,6 +99,18 @@ def test_a_wait_for_the_next_message_finishes_the_last(run, peer, port, aside, w
 @pytest.mark.parametrize("helper", HELPERS)
 def test_the_death_of_a_helper_sets_the_message_aside(run, peer, port, aside, helper, reaping):
     start_with_one_read(run, peer, port, f"signal.signal(signal.SIGCHLD, {reaping})" + ECHO % HELPERS[helper])
+    assert aside.await_payloads(1) == [b"in hand"]
+
+
+def test_a_helper_fails_over_the_first_read_before_the_sidecar_has_seen_that(run, peer, port, aside):
+    """The sidecar runs only while the program and its helper do not."""
+    program = run("signal.signal(signal.SIGCHLD, signal.SIG_IGN)" + ECHO % HELPERS["fork, and a failure"], *BY_REST)
+    association = peer.connect(port)
+    time.sleep(0.2)  # for the program to wait in its first receive
+    for each in program.pid, program.child():
+        os.sched_setaffinity(each, {min(os.sched_getaffinity(0))})
+    os.setpriority(os.PRIO_PROCESS, program.pid, 19)
+    peer.send(association, b"in hand")
     assert aside.await_payloads(1) == [b"in hand"]
 
 

@@ -319,7 +319,7 @@ class Site:
             ends = {n: f"{self.run_dir(n)}/application.sock" if n == host else f"10.3.0.{HOSTS[n]}" for n in "ab"}
             key = f"{self.dir}/config/application/check.key"
             sidecar = [self.hitless(name), "exec", "-a", "check", "-g", ",".join(ends.values()), "--key-file", key]
-            sidecar += ["--aside", self.aside(name), "--finished-by", "call"]
+            sidecar += ["--aside", self.aside(name)] + ["--finished-by", self.s.contract] * bool(self.s.contract)
             sidecar += ["--replay", "m3ua", "--"]  # The other messages bear any payload protocol.
             self.tool(
                 name,

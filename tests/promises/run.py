@@ -140,20 +140,22 @@ def play(site, scenario, rng):
 
 
 def set_aside_with_the_pair(site):
-    export = site.command("a", "mailbox", "export", "--set-aside", "-a", "check").communicate()[0]
-    return [line for line in export.splitlines() if line.startswith("{")]
+    """Without a contract, most of what is in doubt is among the retained reads."""
+    only = ["--set-aside"] * bool(site.s.contract)
+    export = site.command("a", "mailbox", "export", *only, "-a", "check").communicate()[0]
+    return [line for line in export.splitlines() if line.startswith("{") and '"payload"' in line]
 
 
 def write_reports_of_exec(site, lines):
     """What an operator is told: each message that is set aside."""
-    with open(f"{site.dir}/aside.txt", "w") as f:
+    with open(f"{site.dir}/aside.txt", "w") as reads, open(f"{site.dir}/unsent.txt", "w") as sends:
         for name in site.applications():
             if os.path.exists(site.aside(name)):
                 lines += subprocess.check_output(
                     [site.hitless(name), "exec", "aside", "--aside", site.aside(name)], text=True
                 ).splitlines()
         for item in {each["name"]: each for each in map(json.loads, lines)}.values():
-            print(item["payload_protocol"], item["payload"], file=f)
+            print(item["payload_protocol"], item["payload"], file=sends if item["reason"] == "unsent" else reads)
 
 
 def write_exact_spools(site):
@@ -387,6 +389,7 @@ def run(args, name, settings, cores):
     write_reigns(folder, scenario)
     subprocess.run(
         [*pinned, "prlimit", f"--data={8 << 30}", f"{args.out}/bin/check", folder]
+        + [f"contract={scenario.contract or 'none'}"]
         + [f"mode={scenario.mode}", f"style={scenario.sockets}", f"relays={scenario.application == 'relays':d}"],
         stdout=open(f"{folder}/check.txt", "w"),
         check=True,

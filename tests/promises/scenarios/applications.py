@@ -23,6 +23,7 @@ SCENARIOS = {
         gap=(0.8, 1.2),
     ),
     "exec": Scenario(UNDER_THREADS, even=True, **WITH_THREADS),
+    "exec-no-contract": Scenario(UNDER_THREADS, even=True, contract="", **WITH_THREADS),
     "exec-hot": Scenario(UNDER_THREADS, **WITH_THREADS),  # One association asks for 300 answers a second.
     "exec-hurried": Scenario([fault.removesuffix("; caught_up") for fault in UNDER_THREADS], even=True, **WITH_THREADS),
     "exec-loop": Scenario(PROGRAM + UNDER_PROGRAM, sockets="loop", even=True, rate=4000, gap=(0.8, 1.2)),

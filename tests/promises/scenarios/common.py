@@ -19,6 +19,7 @@ class Scenario:
     unordered: float = 0.02  # this share of the messages
     application: str = "plain"  # on a third machine; "twins" on the gateways; "remote twins"; 3 "workers" or "relays"
     sockets: str = ""  # it is a program under `hitless exec`, in a style of socket_app.cc
+    contract: str = "call"  # that it declares, if any
     even: bool = False  # a peer's associations are equally busy
     receive_buffer: int = 0  # the library's; a small one leaves a backlog with the gateway
     connects: float = 0  # associations that a plain application opens in a second

@@ -10,6 +10,6 @@ Found by the outside test of the connectors (connectors-1). Status: mended.
 
 **What failed.** At first the proxy kept the requests only in memory, and a test of the fix brought the bug back with a switchover (pools-6). To change the successor's identifiers on the wire needs no table. It was not built, since a relay's forwards are followed by them, and a program with `keep` may await its predecessor's answers.
 
-**Tests.** `test_a_successor_is_not_given_the_answer_to_its_predecessors_request`, `Successions.AnswerToAFormerBackendIsKeptFromTheNextThoughATakeoverComesBetween`.
+**Tests.** `test_a_successor_is_not_given_the_answer_to_its_predecessors_request`, `DiameterSuccessions.AnswerToAFormerBackendIsKeptFromTheNextThoughATakeoverComesBetween`.
 
 **Cost.** One entry in memory for each open request of an inherited connection. For 120 s after a move the proxy also keeps them in its table, at two changes for each of the backend's requests. A later answer passes if a takeover has come between.

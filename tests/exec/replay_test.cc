@@ -532,6 +532,17 @@ TEST_F(Succession, AnAspIsGivenTheAnswerToTheSameRegistrationOrNone) {
   EXPECT_EQ(replay.OnWritten(of_point_code(2, 300)), Treatment::kFailed);
 }
 
+// Fails with: gets the answer to another registration
+TEST_F(Succession, KnownBugRegistrationThatVersion3HasRecordedIsMatchedByWhatItAsks) {
+  Asks(kProgram, kUp, kUpAck);
+  Asks(kProgram, Register({{1, 0}}), Results({{1, 7}}));
+  constexpr size_t kAddedSince = 14 + 8 + 4 + 2 * 10;  // three records, the last with two marks
+  const Bytes saved = transcript.Save();
+  Replay replay(Transcript::Restore(ByteView(saved).first(saved.size() - kAddedSince)));
+  EXPECT_NE(replay.OnWritten(Register({{1, 0}, {2, 0}})), Treatment::kSwallow)
+      << "The ASP gets the answer to another registration.";
+}
+
 TEST_F(Succession, NewNgSetupErasesTheOtherSidesUpdatesToo) {
   protocol = Protocol::kNgap;
   Asks(kProgram, Ngap(0, 21), Ngap(1, 21, {1}));

@@ -119,6 +119,15 @@ TEST_F(ResetTest, AnAcknowledgementThatEndsConnectionsOfTheProgramEndsTheAssocia
   EXPECT_TRUE(reset->failure());
 }
 
+// Fails with: is served before it has read the Reset
+TEST_F(ResetTest, KnownBugNodeThatSendsForLongWithoutReadingIsNotTakenToIgnoreIt) {
+  Succeed();
+  Run(4s);
+  Arrive(Opening(1), 10);
+  Run(4s);
+  EXPECT_FALSE(Admits(Opening(1), 10)) << "The node is served before it has read the Reset.";
+}
+
 TEST_F(ResetTest, AResetThatWasNeverAnsweredDoesNotCountForEver) {
   Observe(kProgram, Pdu(0, kReset, {{88, {0x40, 0, 0x40, 1}}}));
   Succeed();

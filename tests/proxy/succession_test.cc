@@ -45,30 +45,45 @@ TEST_F(Successions, PeerIsMovedThoughItsBackendHasSentTheAspUp) {
   EXPECT_EQ(TypeOf(batch.sends().back().payload), kUpAcknowledgement);
 }
 
-TEST_F(Successions, AnswerToAFormerBackendIsKeptFromTheNextThoughATakeoverComesBetween) {
-  constexpr uint32_t kDiameter = 46, kCapabilities = 257, kCreditControl = 272, kRequest = 0x80000000;
-  const auto message = [](uint32_t command, uint32_t end_to_end) {
-    return Words({0x01000020, command, 0, /*hop_by_hop=*/2, end_to_end, 268, 12, 2001});
-  };
-  Bridge& bridge = Arrive();
-  const auto say = [&](Association leg, Bytes payload) {
-    bridge.OnEvent(leg, {client::Message{leg, std::move(payload), 0, kDiameter, false, {1, 1, 1, exec::kFirstTsn}}});
-    Run(200ms);
-  };
-  Run(1ms);
-  say(bridge.peer(), message(kRequest | kCapabilities, 0));
-  say(bridge.backend_leg(), message(kCapabilities, 0));
-  EndCheck();
-  EndLeg(bridge);
-  Run(1s);
-  say(bridge.backend_leg(), message(kCapabilities, 0));
-  say(bridge.backend_leg(), message(kRequest | kCreditControl, 20));
-  TakeOver(bridge);
-  read.clear();
-  say(bridge.peer(), message(kCreditControl, 10));
-  EXPECT_TRUE(read.empty());
-  say(bridge.peer(), message(kCreditControl, 20));
-  EXPECT_EQ(read.size(), 1);
+class DiameterSuccessions : public Bridges {
+ protected:
+  // A second backend has asked as the first did, and a takeover has come so long after that. Returns how many of the
+  // two answers it is given.
+  size_t AnswersGivenAfter(Duration takeover) {
+    constexpr uint32_t kDiameter = 46, kCapabilities = 257, kCreditControl = 272, kRequest = 0x80000000;
+    const auto message = [](uint32_t command, uint32_t end_to_end) {
+      return Words({0x01000020, command, 0, /*hop_by_hop=*/2, end_to_end, 268, 12, 2001});
+    };
+    Bridge& bridge = Arrive();
+    const auto say = [&](Association leg, Bytes payload) {
+      bridge.OnEvent(leg, {client::Message{leg, std::move(payload), 0, kDiameter, false, {1, 1, 1, exec::kFirstTsn}}});
+      Run(200ms);
+    };
+    Run(1ms);
+    say(bridge.peer(), message(kRequest | kCapabilities, 0));
+    say(bridge.backend_leg(), message(kCapabilities, 0));
+    EndCheck();
+    EndLeg(bridge);
+    Run(1s);
+    say(bridge.backend_leg(), message(kCapabilities, 0));
+    say(bridge.backend_leg(), message(kRequest | kCreditControl, 20));
+    Run(takeover);
+    TakeOver(bridge);
+    read.clear();
+    say(bridge.peer(), message(kCreditControl, 20));
+    EXPECT_EQ(read.size(), 1);
+    say(bridge.peer(), message(kCreditControl, 10));
+    return read.size();
+  }
+};
+
+TEST_F(DiameterSuccessions, AnswerToAFormerBackendIsKeptFromTheNextThoughATakeoverComesBetween) {
+  EXPECT_EQ(AnswersGivenAfter(1s), 1);
+}
+
+// Fails with: has passed
+TEST_F(DiameterSuccessions, KnownBugAnswerToAFormerBackendIsKeptFromTheNextAfterMinutesAndATakeover) {
+  EXPECT_EQ(AnswersGivenAfter(121s), 1) << "The answer to the former backend has passed.";
 }
 
 // The stages of a Reset are awaited, ignored and done. Version 3.0.0 has stored the UEs in it.

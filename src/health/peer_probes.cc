@@ -131,6 +131,7 @@ void PeerProbes::Discover(const sctp::Store& store) {
     Meet(store, associations.At(next_place_++), (coins & 1) != 0);
   if (next_place_ < associations.size()) return;
   next_place_ = 0;
+  table_.has_others_than_backends = std::exchange(has_met_others_than_backends_, false);
   ++pass_;
 }
 
@@ -164,6 +165,9 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   };
   const bool will_do = !has_better(self()) && !(lacks(Other(self())) && has_better(Other(self())));
   if (will_do && (is_first || coin)) peer.association = tcb.id;
+  const bool is_leg = tcb.connect_context != 0 && context_.config.sctp.pools.contains(tcb.application);
+  peer.is_backend = is_leg && (peer.is_backend || peer.seen_in_pass != pass_);
+  has_met_others_than_backends_ |= !is_leg;
   peer.name = sctp::NameOfPeer(tcb);
   peer.seen_in_pass = pass_;
   peer.seen_at = context_.watch.awake();
@@ -313,6 +317,7 @@ PeerTable::Peer* PeerProbes::NextInTurn(const sctp::Store& store, uint32_t& last
     Peer& peer = next->second;
     if (found == nullptr) last = next->first;
     if (FindEstablished(store, peer.association, peer.name) == nullptr) continue;
+    if (&last == &last_asked_ && !table_.SpeaksForAll(peer)) continue;
     if (found == nullptr) found = &peer;
     if (peer.any.rows[0].failures(self()) > PeerTable::kRoundsOfInquiry) continue;
     if (peer.Shuns(self()) && !table_.MayBeWalledOff(self())) continue;
@@ -470,7 +475,7 @@ void PeerProbes::OnAnswer(const sctp::Prober::Answer& answer) {
     return;
   }
 
-  if (answer.asked_at > table_.proven_at) {  // A peer may repeat an answer for ever.
+  if (answer.asked_at > table_.proven_at && table_.SpeaksForAll(peer)) {  // A peer may repeat an answer for ever.
     table_.proven_at = answer.asked_at;
     round_trip_ = std::min<Duration>(watch.now() - answer.asked_at, 2 * round_trip_ + kPauseInInquiry);
     ++answers_;

@@ -78,10 +78,11 @@ class PeerProbes {
   AwakeTime lacked_an_address_at_ = kLongAgoAwake;
   AwakeTime mate_had_ours_at_ = kLongAgoAwake;
   AwakeTime windows_noted_at_ = kLongAgoAwake;
-  sctp::ShutWindows::Peers shut_since_ = 0;  // that time
-  size_t next_place_ = 0;                    // among the associations
-  uint64_t pass_ = 2;                        // over them
-  uint64_t first_pass_ = 0;                  // since the pair formed
+  sctp::ShutWindows::Peers shut_since_ = 0;    // that time
+  size_t next_place_ = 0;                      // among the associations
+  uint64_t pass_ = 2;                          // over them
+  uint64_t first_pass_ = 0;                    // since the pair formed
+  bool has_met_others_than_backends_ = false;  // in this pass
   bool has_had_association_ = false;
   uint32_t last_walked_ = 0, last_probed_ = 0, last_asked_ = 0;  // keys of peers
 

@@ -72,13 +72,14 @@ uint32_t PeerTable::KeyOf(const IpAddress& name, const sctp::Service& service) {
 void PeerTable::Note(Side side, const pair::Sample& sample) {
   const AwakeTime now = watch_.awake();
   const Outcome outcome = std::min(sample.outcome, Outcome::kSilent);
-  if (outcome == Outcome::kAnswered) answered_at[Index(side)] = now;
-  if (outcome == Outcome::kAnswered || sample.peer == 0) anybody.Note(side, outcome, now);
+  const auto found = peers.find(sample.peer);
+  const bool shows_reach = outcome == Outcome::kAnswered && (found == peers.end() || SpeaksForAll(found->second));
+  if (shows_reach) answered_at[Index(side)] = now;
+  if (shows_reach || sample.peer == 0) anybody.Note(side, outcome, now);
   for (const Side each : kSides) {
     anybody.BlameAfter(kRoundsIfCutOff, each, now);
     if (anybody.Blames(each, now)) loss.NoteCut(each);
   }
-  const auto found = peers.find(sample.peer);
   if (found == peers.end()) return;
   Peer& peer = found->second;
   // The sample that tells of a wall is no round's outcome.

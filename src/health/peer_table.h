@@ -79,6 +79,8 @@ class PeerTable {
     ProbeTally from_mates_address;            // for finding that out
     int holder_had_failed = 0;  // so many rounds in a row, when the machine that it shuns was first answered
 
+    bool is_backend = false;  // It has only associations that a pool has dialled.
+
     uint64_t reassured_in_pass = 0;
     AwakeTime reassured_at = kLongAgoAwake;  // when that began
 
@@ -157,6 +159,8 @@ class PeerTable {
   bool MayMissWalledPeers() const {
     return found_.lags_behind_holder || (found_.is_shunned && anybody.Doubts(self_, watch_.awake()));
   }
+  // Whether its answer shows that a machine is not cut off. A pool's backends may be on the near side of a cut.
+  bool SpeaksForAll(const Peer& peer) const { return !peer.is_backend || !has_others_than_backends; }
   bool HasLostNetwork() const;
   // Whether this machine alone misses all the peers of one network, and they are several.
   bool MissesNetwork() const;
@@ -165,7 +169,8 @@ class PeerTable {
   // With very many peers, everything takes so many times as long.
   int64_t slowdown() const { return 1 + static_cast<int64_t>(peers.size() / kPeersPerStep); }
 
-  std::map<uint32_t, Peer> peers;  // by their keys
+  std::map<uint32_t, Peer> peers;         // by their keys
+  bool has_others_than_backends = false;  // with associations
   Comparison anybody;
   LossComparison loss;
   std::array<AwakeTime, 2> answered_at{kLongAgoAwake, kLongAgoAwake};  // by Side

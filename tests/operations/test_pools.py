@@ -66,9 +66,8 @@ class Pool:
             assert echoes() == sent
 
 
-@pytest.fixture
-def pool(make_site):
-    site = make_site(steering="adoption", name_arbiter=lambda _: f"--arbiter {OFFICE}:7413 --backends {ONE},{TWO}")
+def _start_pool(make_site, steering):
+    site = make_site(steering=steering, name_arbiter=lambda _: f"--arbiter {OFFICE}:7413 --backends {ONE},{TWO}")
     pool = Pool(site)
     pool.start(ONE), pool.start(TWO)
     site.start_arbiter()
@@ -76,6 +75,11 @@ def pool(make_site):
     await_protection(site.a, site.b)
     eventually(lambda: set(pool.show("health").values()) == {"healthy"})
     return pool
+
+
+@pytest.fixture
+def pool(make_site):
+    return _start_pool(make_site, "adoption")
 
 
 def test_a_drain_waits_for_its_peers_and_outlasts_a_takeover(pool):
@@ -179,3 +183,26 @@ def test_with_no_backend_peers_are_closed_and_refused_and_their_messages_listed(
     eventually(lambda: not missing())
     pool.start(ONE)
     eventually(lambda: pool.show("peers")[ONE] == PEERS)
+
+
+def test_an_export_fails_while_messages_wait_for_room_in_the_list(pool):
+    site = pool.site
+    for gateway in site.a, site.b:
+        gateway.append("[limits]\nreceive_memory = 4194304")
+        gateway.ask("reload")
+    pool.open_peers()
+    for backend in pool.backends.values():
+        backend.kill()
+    eventually(lambda: "pool_list_full" in (site.folder / "log").read_text(), 30)
+    export = site.a.host.run("hitless", "mailbox", "export", "-a", "servers", "--config", site.a.config)
+    assert export.returncode == 1 and json.loads(export.stdout.splitlines()[0])["whole"] is False
+
+
+def test_a_primary_that_reaches_only_its_backends_gives_way(make_site):
+    pool = _start_pool(make_site, "plain")
+    site = pool.site
+    pool.open_peers()
+    await_protection(site.a, site.b)
+    primary, standby = sorted((site.a, site.b), key=lambda each: each.status()["role"])
+    primary.host.shell(f"ip route add blackhole {PEER}")
+    eventually(lambda: standby.status()["role"] == "primary")

@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580024;
+inline constexpr uint32_t kChannelVersion = 0x48580025;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -191,14 +191,12 @@ struct SocketSlot {
   std::atomic<bool> awaits_first_receive;  // Its connect was given an association that has ended, for the messages.
   std::atomic<bool> has_refused_send;      // since its association has ended
   std::atomic<bool> one_to_many;
-  std::atomic<bool> accepting;       // a one-to-one socket that listens
-  std::atomic<bool> idle;            // nothing can arrive, so a receive must not wait
-  std::atomic<bool> full;            // no write may begin until the gateway has room
-  std::atomic<bool> waits_for_room;  // The program has done so before, and so may keep messages while it is full.
-  std::atomic<bool> has_found_full;  // A send has, since the sidecar last looked.
-  std::atomic<bool> unfragmented;    // SCTP_DISABLE_FRAGMENTS
-  std::atomic<sctp_assoc_t> only;    // the association of a socket that is not one-to-many
-  std::atomic<uint32_t> events;      // that it has subscribed to, by BitOfEvent. The program may change them itself.
+  std::atomic<bool> accepting;     // a one-to-one socket that listens
+  std::atomic<bool> idle;          // nothing can arrive, so a receive must not wait
+  std::atomic<bool> full;          // no write may begin until the gateway has room
+  std::atomic<bool> unfragmented;  // SCTP_DISABLE_FRAGMENTS
+  std::atomic<sctp_assoc_t> only;  // the association of a socket that is not one-to-many
+  std::atomic<uint32_t> events;    // that it has subscribed to, by BitOfEvent. The program may change them itself.
   std::atomic<bool> wants_rcvinfo;
   std::atomic<bool> wants_nxtinfo;
   SocketNames names;
@@ -319,7 +317,8 @@ struct ProcessNews {
   };
   Kind kind = Kind::kLoaded;
   pid_t process = 0;
-  int status = 0;  // of kEnds, as waitpid gives it
+  int status = 0;             // of kEnds, as waitpid gives it
+  bool is_from_user = false;  // The reporter has used a socket, or is a fork of one that has.
   pid_t reporter = getpid();
   pid_t reporters_parent = getppid();
 };

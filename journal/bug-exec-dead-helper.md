@@ -11,6 +11,8 @@ A rest that needs proof also reads each thread's list of children, so no way of 
 
 **A mistake on the way.** A death before the first read is passed over. At first the sidecar went by the reads that it had collected, and so missed a quick failure over the very first message, in 2 of 20 runs on a busy host, and in 40 of 40 with the sidecar at idle priority. `test_a_helper_fails_over_the_first_read*` shows it in about every second run.
 
+The test of this change found two more. A helper of `system` that ended without a word counted as dead, though it was only static or left by a raw call (programs-3). Only a fork that has not run another program is now sure to report. And a worker that was forked twice had no caller for its parent, so its failure did not count (programs-6). The library now says whether a process descends by forks from one that has used a socket.
+
 **Rejected.**
 - To stop `exit_group` in the seccomp filter, which would see static helpers too. Once the sidecar has gone that call fails, and libc then crashes the process.
 - To count every failure. A shell's `grep` fails as a matter of course, so a status counts only for a child of the program's own processes, and only under `rest`. Under the other contracts no rest finishes a message, and a false death would keep a minute of copies for three days.

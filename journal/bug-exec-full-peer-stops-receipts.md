@@ -1,15 +1,13 @@
-# One peer that did not read stopped all receipts of `rest`
+# One peer that does not read stops all receipts of `rest`
 
-Found by the outside test of `hitless exec` (exec-10).
+Found by the outside test of `hitless exec` (exec-10). **It is not mended.**
 
-**How it showed.** A server dropped what one peer had no room for, and answered another. At its death all 5,000 answered messages of that other peer were set aside.
+**How it shows.** A server drops what one peer has no room for, and answers another. At its death all 5,000 answered messages of that other peer are set aside. None is lost.
 
-**Cause.** No rest counted while any socket was full. That protects a program which queues for such a socket, and so does not strictly keep its contract.
+**Cause.** No rest counts while any socket is full. That protects a program which queues for such a socket.
 
-**Fix.** A full socket holds up a rest only if the program has ever waited for room in it, by a poll, an epoll or a send that blocks, or has tried it within the last second. osmo-stp, which does queue, now declares `answer`.
+**An attempt that failed.** A full socket held up a rest only if the program had ever waited for room in it, or had tried it within the last second. The test of that change (programs-1) lost a message with a relay that tried again every 1.02 s. Any other time has such a program too, and one that drops looks the same as one that waits longer. A loss is worse than a needless entry in the list, so the attempt was undone.
 
-**Rejected.** To drop the rule. A server with the usual queue of output is safe today, and would lose that queue. To go by a refused send alone: a program that drops has those too, and one that polls first has none.
+**What helps.** `answer` finishes each message by itself. osmo-stp, with which this showed too, now declares that.
 
-**Cost.** Under `rest`, a program that queues and tries again less than once a second, with no wait for room, is taken at its word.
-
-**Tests.** `test_a_peer_without_room_holds_up_no_receipt_if_its_messages_are_dropped`, `test_a_program_that_keeps_messages_for_a_peer_without_room_does_not_rest`.
+**Tests.** `test_a_peer_without_room_holds_up_no_receipt_if_its_messages_are_dropped` is expected to fail. `test_a_program_that_keeps_messages_for_a_peer_without_room_does_not_rest` guards the other side.

@@ -9,6 +9,8 @@ Found by the outside test of `hitless exec` (exec-1).
 **Fix.** The unit declares `answer`: a message is finished when its protocol data has been written to some link, which is true in every state.
 A successor may drop a request that it is given again, since the AS is inactive for it. That stayed open and unlisted until the successor's own end. It is now set aside once it is 30 s old, and withdrawn if its receipt still comes.
 
+**A mistake on the way.** The test of this change (programs-2) had the STP drop DATA for want of a route, pass later DATA on, and die. The successor delivered the dropped ones behind the later. A receipt now makes the earlier open DATA with the same routing label such as may not be repeated, so those are set aside: `test_data_that_was_dropped_is_not_delivered_behind_later_data_by_a_successor`.
+
 **The other units.** freeDiameterd and Kamailio declare `answer`, which holds however long they keep a request. Kamailio's is false only for a script that stores after it replies, as its unit says. Open5GS declares nothing.
 
 **Rejected.** `--drain-for 3`, just beyond the STP's recovery timer. The queue would then be given to a successor that drops it, and be listed only half a minute later.

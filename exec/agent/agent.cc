@@ -102,12 +102,16 @@ void Agent::Begin(Pending call) {
   }
   const auto found = sockets_.find(request.socket);
   if (found == sockets_.end()) return Finish(call, {-EBADF});
-  if (request.operation == Operation::kReceive && EndsWork(found->second.handle, request.arguments[0]))
-    EndWorkOfOne(found->second);
-  const Outcome outcome = Attempt(found->second, call);
+  Socket& socket = found->second;
+  const bool is_receive = request.operation == Operation::kReceive;
+  if (is_receive && EndsWork(socket.handle, request.arguments[0]))
+    socket.empty_handed != 0 ? void(--socket.empty_handed) : EndWorkOfOne(socket);
+  const size_t work_before = socket.work.size();
+  const Outcome outcome = Attempt(socket, call);
   const bool has_flags = request.operation == Operation::kReceive || request.operation == Operation::kSend;
   const bool waits = outcome.result == -EAGAIN && !MustNotWait(request.socket, has_flags ? request.arguments[0] : 0);
-  waits ? Wait(found->second, std::move(call)) : Finish(call, outcome);
+  if (is_receive && !waits) NoteEndOfReceive(socket, request, work_before);
+  waits ? Wait(socket, std::move(call)) : Finish(call, outcome);
 }
 
 void Agent::Wait(Socket& socket, Pending call) {
@@ -125,8 +129,10 @@ void Agent::Retry(int descriptor) {
   const auto found = sockets_.find(descriptor);
   if (found == sockets_.end()) return;
   found->second.waiting.remove_if([&](Pending& call) {
+    const size_t work_before = found->second.work.size();
     const Outcome outcome = Attempt(found->second, call);
     if (outcome.result == -EAGAIN && !(call.deadline && (*call.deadline)->first <= Clock::now())) return false;
+    if (call.request.operation == Operation::kReceive) NoteEndOfReceive(found->second, call.request, work_before);
     Finish(call, outcome);
     return true;
   });
@@ -163,6 +169,12 @@ Agent::Outcome Agent::Attempt(Socket& socket, Pending& call) {
     default:
       return {-EOPNOTSUPP};
   }
+}
+
+// Nothing says which goroutine makes a call. So the next receives are put down to those that hold no message.
+void Agent::NoteEndOfReceive(Socket& socket, const RequestHeader& request, size_t work_before) {
+  const bool counts = TheCommons().needs_proof_of_rest && EndsWork(socket.handle, request.arguments[0]);
+  if (counts && socket.work.size() == work_before) ++socket.empty_handed;
 }
 
 void Agent::EndWorkOfOne(Socket& socket) {
@@ -232,8 +244,7 @@ Result Agent::Adopt(int descriptor) {
   Enclosure enclosure;
   enclosure.Enclose(message, descriptor);
   if (const Result sent = RawSend(descriptors_.get(), &message, MSG_NOSIGNAL); sent < 0) return Owned{descriptor}, sent;
-  ++handle->slot().sleepers;    // Or the sidecar would not wake us for an end that is no error.
-  NoteWaitForRoom(descriptor);  // The program's own waits are out of our sight.
+  ++handle->slot().sleepers;  // Or the sidecar would not wake us for an end that is no error.
   sockets_.emplace(descriptor, Socket{*handle});
   Watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
   return descriptor;

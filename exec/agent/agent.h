@@ -37,6 +37,7 @@ class Agent {
   struct Socket {
     Handle handle;
     std::list<Pending> waiting;
+    size_t empty_handed = 0;               // goroutines whose receives have brought no message, as at a timeout
     std::vector<std::atomic<Work>*> work;  // one for each goroutine that has been given a message
   };
   struct Outcome {
@@ -56,6 +57,7 @@ class Agent {
   static void EndWorkOfOne(Socket& socket);
   Outcome TryAccept(const Handle& handle, int flags);
   Result Remove(Socket& socket);
+  static void NoteEndOfReceive(Socket& socket, const RequestHeader& request, size_t work_before);
   void Finish(Pending& call, Outcome outcome);
   Result Adopt(int descriptor);
   void WriteReplies();

@@ -49,6 +49,7 @@ void NoteClose();
 // Whether this process has made a socket, read or sent, and has not only inherited its sockets.
 void NoteUse();
 bool HasUsedSockets();
+bool IsUserOrItsFork();  // with no exec since
 
 // send.cc
 Result Send(const Handle& handle, const msghdr& message, int flags);

@@ -107,7 +107,6 @@ bool WatchesOurInput(int epoll) {
 
 void NoteWatch(int epoll, int descriptor, const epoll_event& event) {
   if (!HasCommons()) return;
-  if ((event.events & EPOLLOUT) != 0) NoteWaitForRoom(descriptor);
   if ((event.events & EPOLLIN) == 0) {
     NoteUnwatch(epoll, descriptor);
   } else if (TheCommons().needs_proof_of_rest && HasWitnessEntry(epoll) && witnesses[epoll].load().descriptor() < 0) {

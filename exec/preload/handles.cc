@@ -191,12 +191,6 @@ bool HasSocket(bool inheritable) {
   return false;
 }
 
-// The entry may be stale. That errs towards holding a rest up, and spares a system call.
-void NoteWaitForRoom(int descriptor) {
-  const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
-  if (listed != 0) TheCommons().sockets[listed - 1].waits_for_room.store(true, std::memory_order_release);
-}
-
 int HighestDescriptor() { return highest_descriptor; }
 
 // A child of vfork shares our memory but not our descriptors, so an entry is only ever replaced, and never cleared.
@@ -263,8 +257,9 @@ Result TakeSocket(Answer answer, int flags) {
   return descriptor;
 }
 
-void Report(const ProcessNews& news) {
+void Report(ProcessNews news) {
   if (!HasSidecar()) return;
+  news.is_from_user = IsUserOrItsFork();
   const int saved = errno;
   Ask({}, {.call = Call::kProcessNews, .argument = std::as_bytes(std::span(&news, 1)), .is_news = true});
   errno = saved;

@@ -31,7 +31,6 @@ bool Belongs(const Handle& handle, sctp_assoc_t id);
 bool HasOnlyErrorLeft(int descriptor);  // It is a socket of ours that has failed, with nothing more to read.
 bool HasSocket(bool inheritable);       // any at all, or any that outlasts an exec
 int HighestDescriptor();                // No higher one has ever been a socket of ours.
-void NoteWaitForRoom(int descriptor);
 void NoteCopy(int from, int to);
 // For a descriptor that was inherited, or came from another process.
 void NoteIfOurs(int descriptor);
@@ -59,7 +58,7 @@ struct Answer {
 Answer Ask(const Handle& handle, const Question& question);
 // For a call that makes a socket. `flags` are SOCK_NONBLOCK and SOCK_CLOEXEC. Returns its descriptor.
 Result TakeSocket(Answer answer, int flags);
-void Report(const ProcessNews& news);  // if there is a sidecar. It leaves errno as it is.
+void Report(ProcessNews news);  // if there is a sidecar. It leaves errno as it is.
 // Has the sidecar log a sentence, unless it has done so before.
 void Complain(const char* sentence);
 

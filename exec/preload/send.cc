@@ -224,9 +224,7 @@ Result AwaitRoom(const Handle& handle, const sctp_sndrcvinfo& info, int flags) {
   for (;;) {
     // The kernel does the waiting, so O_NONBLOCK, SO_SNDTIMEO, signals and cancellation act as they should.
     while (handle.slot().full) {
-      const bool waits = !MustNotWait(handle.descriptor, flags);
-      (waits ? handle.slot().waits_for_room : handle.slot().has_found_full) = true;
-      if (waits && handle.call.is_interrupted()) return -EINTR;
+      if (handle.call.is_interrupted() && !MustNotWait(handle.descriptor, flags)) return -EINTR;
       if (!Plug(handle.descriptor, CancellableSend, flags & MSG_DONTWAIT)) return -errno;
       if (!handle.IsCurrent()) return -EBADF;
     }

@@ -50,9 +50,6 @@ int WithErrors(int epoll, epoll_event* events, int ready) {
 }
 
 int AwaitPoll(pollfd* watches, nfds_t count, bool can_sleep, const auto& wait) {
-  for (const pollfd& watch : std::span(watches, NeedsProofOfRest() ? count : 0)) {
-    if ((watch.events & POLLOUT) != 0) NoteWaitForRoom(watch.fd);
-  }
   const auto is_our_input = [](const pollfd& watch) { return (watch.events & POLLIN) != 0 && Find(watch.fd); };
   const auto is_other_work = [](const pollfd& watch) {
     return watch.revents != 0 && ((watch.revents & POLLOUT) != 0 || !Find(watch.fd));
@@ -62,10 +59,7 @@ int AwaitPoll(pollfd* watches, nfds_t count, bool can_sleep, const auto& wait) {
   return WithErrors(watches, count, Await(can_sleep, is_for_input, wait, has_found_other_work));
 }
 
-int AwaitSelect(int count, const fd_set* readable, const fd_set* writable, bool can_sleep, const auto& wait) {
-  for (int descriptor = 0; writable && NeedsProofOfRest() && descriptor < std::min(count, FD_SETSIZE); ++descriptor) {
-    if (FD_ISSET(descriptor, writable)) NoteWaitForRoom(descriptor);
-  }
+int AwaitSelect(int count, const fd_set* readable, bool can_sleep, const auto& wait) {
   const auto count_ours = [&](int most) {
     int ours = 0;
     for (int descriptor = 0; readable && ours < most && descriptor < std::min(count, FD_SETSIZE); ++descriptor) {
@@ -109,12 +103,12 @@ int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigse
 }
 int select(int count, fd_set* readable, fd_set* writable, fd_set* failed, timeval* timeout) {
   const auto wait = [&] { return HITLESS_NEXT(select)(count, readable, writable, failed, timeout); };
-  return AwaitSelect(count, readable, writable, CanSleep(timeout), wait);
+  return AwaitSelect(count, readable, CanSleep(timeout), wait);
 }
 int pselect(int count, fd_set* readable, fd_set* writable, fd_set* failed, const timespec* timeout,
             const sigset_t* mask) {
   const auto wait = [&] { return HITLESS_NEXT(pselect)(count, readable, writable, failed, timeout, mask); };
-  return AwaitSelect(count, readable, writable, CanSleep(timeout), wait);
+  return AwaitSelect(count, readable, CanSleep(timeout), wait);
 }
 
 int epoll_create(int size) noexcept { return NewEpoll(HITLESS_NEXT(epoll_create)(size)); }

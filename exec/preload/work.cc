@@ -63,6 +63,7 @@ void Join() {
 
 void NoteClose() { has_closed = true; }
 void NoteUse() { user_of_sockets = getpid(); }
+bool IsUserOrItsFork() { return user_of_sockets != 0; }
 bool HasUsedSockets() { return user_of_sockets == getpid(); }
 
 void BeginWork() {

@@ -75,6 +75,10 @@ Contract::Terms Contract::TermsOfRead(Protocol protocol, client::Association lin
   if (is_upkeep) return key.empty() && is_declared() ? Terms::Exempt() : Terms{std::move(key), AtRest::kFinished};
   // Only a relay passes M3UA's data on, and nothing says that this program is one.
   if (profile == Profile::kNone || (profile == Profile::kM3ua && !is_declared())) return {std::move(key)};
+  // RFC 4666, 3.3.1: the protocol data begins with the point codes, the user part and the link selection.
+  constexpr size_t kKeyThroughLabel = sizeof profile + sizeof link + 12;
+  if (profile == Profile::kM3ua)
+    return {std::move(key), AtRest::kStaysOpen, /*may_repeat=*/true, /*is_exempt=*/false, kKeyThroughLabel};
   // RFC 6733, 5.5.4 lets any Diameter request be repeated, with the T flag.
   return {std::move(key), AtRest::kStaysOpen, is_declared() || profile == Profile::kDiameter};
 }

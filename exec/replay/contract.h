@@ -34,6 +34,9 @@ struct Contract {
     bool may_repeat = false;  // A successor may be given it again, unless an effect follows the read.
     bool is_exempt = false;   // Its loss with the program does no harm, so it needs no receipt.
 
+    // If not zero, reads whose keys begin with the same so many bytes must stay in order.
+    size_t flow_size = 0;
+
     static Terms Exempt() { return {.at_rest = AtRest::kFinished, .is_exempt = true}; }
   };
 

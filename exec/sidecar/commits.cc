@@ -16,7 +16,6 @@ constexpr Duration kDuesWait = 5ms, kDuesWaitForRest = 1s;
 // When one of its processes dies, the others have this long to follow. Then it is not the death of the program.
 constexpr Duration kDeathSpreadsWithin = 50ms;
 constexpr Duration kHungAfter = 1s;
-constexpr Duration kSendsAgainWithin = 1s;
 constexpr Duration kRetryAfter = 1ms;
 constexpr Duration kStalledAfter = 20ms;
 
@@ -152,18 +151,12 @@ bool Commits::HasAllWrites() const {
   return std::ranges::none_of(context_.associations.connecting, has_writes);
 }
 
-// A program that keeps messages for a full socket sleeps like one at rest. Such a one waits for room, or tries again.
-// One that does neither drops them, as it must if it keeps the contract `rest`.
+// A program that keeps messages for a full socket sleeps like one at rest. Nothing shows that it has dropped them.
 bool Commits::MayRest() const {
-  const auto may_be_waited_for = [&](const Socket* socket) {
-    return !context_.commons.needs_proof_of_rest || socket->slot.waits_for_room || socket->slot.has_found_full ||
-           context_.now < socket->found_full_at + kSendsAgainWithin;
-  };
   const auto holds_work = [](const auto& entry) {
     return entry.second->for_work || !entry.second->dues.writes.empty();
   };
-  return std::ranges::none_of(context_.sockets.backed_up, may_be_waited_for) &&
-         !(context_.uplink && context_.uplink->has_writes_left_out()) &&
+  return context_.sockets.backed_up.empty() && !(context_.uplink && context_.uplink->has_writes_left_out()) &&
          std::ranges::none_of(context_.associations.connecting, holds_work);
 }
 

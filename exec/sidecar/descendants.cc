@@ -36,7 +36,8 @@ void Descendants::OnNews(Instant now, const ProcessNews& news) {
   if (news.kind == kForked || news.kind == kSpawned) process.parent = news.reporter;
   if (news.kind == kExecutes && is_new) process.parent = news.reporters_parent;
   if (news.kind == kEnds) process.status = news.status;
-  if (is_own || is_new) process.has_library = news.kind == kForked || news.kind == kLoaded;
+  if (is_own || is_new) process.is_fork = news.kind == kForked;
+  process.is_from_user |= news.is_from_user;
   Judge(news.process, process);
 }
 
@@ -57,10 +58,10 @@ void Descendants::OnEnded(Instant now, pid_t number) {
 // Programs end their helpers with a few signals as a matter of course, and a shell's commands fail as often.
 bool Descendants::IsDeath(const Process& process) const {
   constexpr int kOrdinary[] = {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGALRM};
-  if (!process.status) return process.has_library || (needs_proof_ && process.parent != 0);
+  if (!process.status) return process.is_fork || (needs_proof_ && process.parent != 0);
   const int status = *process.status;
   if (WIFSIGNALED(status)) return needs_proof_ || std::ranges::count(kOrdinary, WTERMSIG(status)) == 0;
-  return needs_proof_ && WEXITSTATUS(status) != 0 && is_caller_(process.parent);
+  return needs_proof_ && WEXITSTATUS(status) != 0 && (process.is_from_user || is_caller_(process.parent));
 }
 
 // It is judged again at each piece of news, since its parent may be named only after its failure.
@@ -74,7 +75,7 @@ void Descendants::Judge(pid_t number, Process& process) {
 bool Descendants::TakeDeath(Instant now) {
   std::erase_if(unexplained_, [&](pid_t number) {
     Process& process = processes_.at(number);
-    const bool needs_parents_word = !process.has_library && process.parent != 0;
+    const bool needs_parents_word = !process.is_fork && process.parent != 0;
     if (now < process.ended_at + (needs_parents_word ? kParentsWordWithin : kOwnWordWithin)) return false;
     has_death_ |= IsDeath(process);
     return process.is_settled = true;

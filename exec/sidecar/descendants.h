@@ -13,7 +13,7 @@ namespace hitless::exec {
 // Notices the death of a process that never touches a socket, but may have been handed a message.
 //
 // Only its parent can wait for it, and may not care to. So the library reports each birth and each exit, and what a
-// wait has returned. A process that ends with no such word has been killed, unless it lacked the library.
+// wait has returned. A process that ends with no such word has been killed, unless it ran another program.
 // Where a rest is the receipt, nothing but a known success lets the program rest.
 class Descendants {
  public:
@@ -33,9 +33,10 @@ class Descendants {
 
  private:
   struct Process {
-    Descriptor end;    // a pidfd, until it has ended
-    pid_t parent = 0;  // zero if libc has started it by itself, and so returns its status to the program
-    bool has_library = false;
+    Descriptor end;             // a pidfd, until it has ended
+    pid_t parent = 0;           // zero if libc has started it by itself, and so returns its status to the program
+    bool is_fork = false;       // It still runs its parent's program, and so is sure to report its exit.
+    bool is_from_user = false;  // see ProcessNews
     bool is_settled = false;
     std::optional<int> status;
     Instant ended_at = kNever;

@@ -102,6 +102,8 @@ void OpenReads::Open(Instant now, Id id, Read& read, Contract::Terms terms) {
   read.is_fresh = true;
   fresh_.push_back(id);
   if (!read.key.empty()) by_key_.emplace(read.key, id);
+  read.flow = std::string_view(read.key).substr(0, terms.flow_size);
+  if (!read.flow.empty()) by_flow_.emplace(read.flow, id);
   if (read.at_rest != AtRest::kStaysOpen) until_rest_.emplace_hint(until_rest_.end(), id);
   if (read.may_repeat) repeatable_.emplace_hint(repeatable_.end(), id);
 }
@@ -121,11 +123,21 @@ void OpenReads::OnReadAgain(Instant now, Id id, Contract::Terms terms) {
   Open(now, id, read, std::move(terms));
 }
 
+// An STP drops what it has no route for. A successor that had one would deliver that behind the later messages.
+void OpenReads::ExposeOvertaken(Id id, const Read& finished) {
+  if (finished.flow.empty()) return;
+  auto each = by_flow_.lower_bound({finished.flow, 0});
+  for (; each != by_flow_.end() && each->first == finished.flow && each->second <= id; each = by_flow_.erase(each)) {
+    if (each->second != id) Expose(each->second);
+  }
+}
+
 void OpenReads::Match() {
   for (const auto& [key, step] : unmatched_) {
     const auto oldest = by_key_.lower_bound({key, 0});
     if (oldest == by_key_.end() || oldest->first != key) continue;
     reads_.at(oldest->second).has_receipt = true;
+    ExposeOvertaken(oldest->second, reads_.at(oldest->second));
     receipts_.emplace(step, oldest->second);
     by_key_.erase(oldest);
   }
@@ -188,6 +200,7 @@ void OpenReads::Remove(Id id, End end, bool is_deleted) {
   const Id answer = read.answer;
   bytes_ -= read.message.payload.size();
   if (!read.key.empty()) by_key_.erase({read.key, id});
+  if (!read.flow.empty()) by_flow_.erase({read.flow, id});
   if (read.is_unread) unread_.erase({read.message.name, id});
   repeatable_.erase(id);
   until_rest_.erase(id);

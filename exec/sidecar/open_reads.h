@@ -52,6 +52,7 @@ class OpenReads {
     };
     Place place = Place::kUnconsumed;
     std::string key;
+    std::string_view flow;  // the beginning of that, if it must stay in order with others
     AtRest at_rest = AtRest::kStaysOpen;
     bool is_unread = false;    // This program has yet to be given it.
     bool is_fresh = false;     // It has been read since the last commit.
@@ -129,6 +130,7 @@ class OpenReads {
 
   Read& Add(Id id, Read read);
   void Open(Instant now, Id id, Read& read, Contract::Terms terms);
+  void ExposeOvertaken(Id id, const Read& finished);
   void NoteChange(Id id, const Read& read);
   std::set<Id> EndedBy(const Step& step) const;
   void EndAll(const std::set<Id>& ended, bool is_deleted);
@@ -138,7 +140,8 @@ class OpenReads {
   Id last_id_ = 0;
   std::map<Id, Read> reads_;
   size_t bytes_ = 0;
-  std::set<std::pair<std::string_view, Id>> by_key_;  // those without a receipt
+  std::set<std::pair<std::string_view, Id>> by_key_;   // those without a receipt
+  std::set<std::pair<std::string_view, Id>> by_flow_;  // those of them that nothing has overtaken
   std::set<std::pair<client::MessageName, Id>> unread_;
   std::set<Id> repeatable_;
   std::set<Id> until_rest_;

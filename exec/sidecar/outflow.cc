@@ -301,7 +301,6 @@ void Outflow::Congest(Socket& socket, Association& association) {
 
 void Outflow::ReleaseFull() {
   absl::erase_if(context_.sockets.backed_up, [&](Socket* socket) {
-    if (socket->slot.has_found_full.exchange(false)) socket->found_full_at = context_.now;
     bool is_full = false;
     for (const auto& [id, association] : socket->associations) {
       bool& congested = association->dues.congested;

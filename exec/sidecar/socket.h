@@ -66,8 +66,7 @@ struct Socket {
 
   uint64_t begun_before_writes = 0;  // SocketSlot::last_begun, when the writes were last collected
 
-  bool plugged = false;              // the pipe is not being read
-  Instant found_full_at = kLongAgo;  // by a send that did not wait
+  bool plugged = false;  // the pipe is not being read
   bool awaits_room = false;
   bool awaits_feeding = false;
   bool has_no_more = false;  // the end of file is on its way

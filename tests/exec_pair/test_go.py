@@ -155,8 +155,9 @@ def test_the_queue_of_a_goroutine_is_kept_at_a_restart(run, peer, port, aside, o
     assert set(sent) <= set(aside.in_doubt())
 
 
-def test_a_goroutine_that_waits_does_not_finish_the_message_of_another(run, peer, port, aside, obedient, monkeypatch):
-    monkeypatch.setenv("OBEDIENT_WAITS_FOR_EVER", "yes")
+@pytest.mark.parametrize("for_ever", ["yes", ""], ids=["for ever", "with a timeout"])
+def test_a_goroutine_that_waits_finishes_no_message_of_another(run, peer, port, aside, obedient, monkeypatch, for_ever):
+    monkeypatch.setenv("OBEDIENT_WAITS_FOR_EVER", for_ever)
     program, association = run(obedient, *BY_REST, "--drain-for", 0.5, "--finish-within", 0.1), peer.connect(port)
     peer.send(association, b"second reader")
     peer.await_messages(1)
@@ -164,5 +165,6 @@ def test_a_goroutine_that_waits_does_not_finish_the_message_of_another(run, peer
     program.await_saying("holding")
     peer.send(association, b"echo")
     peer.await_messages(2)
+    for_ever or program.await_saying("timeout", len(program.said("timeout")) + 2)
     program.stop()
     assert b"hold" in aside.payloads()

@@ -7,10 +7,11 @@ import pytest
 from lab import BY_REST, eventually
 from test_commits import ECHO
 from test_processes import compiled
-from test_shapes import counter
 
 WAITS = """
 store, sink = os.pipe()
+EXIT_GROUP = dict(x86_64=231, aarch64=94)[os.uname().machine]
+RAW_EXIT = f"exec {sys.executable} -S -c 'import ctypes; ctypes.CDLL(None).syscall({EXIT_GROUP}, 0)'"
 def epoll(*watched, events=select.EPOLLIN):
     made = select.epoll()
     for each in watched: made.register(each, events)
@@ -45,11 +46,13 @@ RESTS = {
     "helper that succeeds": "os.system('false; true'); ours.recv(1)",
     "helper without the library": "import subprocess; subprocess.run('/bin/true', env={}); ours.recv(1)",
     "commands without the library": "[os.system('exec env -i /bin/true') for _ in range(30)]; ours.recv(1)",
+    "commands that exit by themselves": "[os.system(RAW_EXIT) for _ in range(9)]; ours.recv(1)",
     "child that succeeds": "signal.signal(signal.SIGCHLD, signal.SIG_IGN); os.fork() or os._exit(0); ours.recv(1)",
 }
 HELPERS = {
     "fork": "os.fork() or os.kill(os.getpid(), signal.SIGKILL)",
     "fork, and a failure": "os.fork() or os._exit(1)",
+    "two forks, and a failure": "os.fork() or os._exit(0 if os.fork() else 1)",
     "spawn": "os.posix_spawn('/bin/sh', ['sh', '-c', 'kill -9 $$'], os.environ)",
     "spawn without the library": "os.posix_spawn('/bin/sh', ['sh', '-c', 'kill -9 $$'], {})",
     "vfork, and a failure": "import subprocess; subprocess.Popen('/bin/false')",
@@ -146,12 +149,13 @@ while True:
 KEEPING = {
     "polls for room": "select.select([quick], [slow], [])",
     "has an epoll for room": "(e := select.epoll()).register(slow, select.EPOLLOUT); e.register(quick, 1); e.poll()",
+    "tries again seldom": "while not select.select([quick], [], [], 100)[0]: is_taken()",
     "tries again": "while not select.select([quick], [], [], 0.05)[0]: is_taken()",
 }
 
 
-def answer_beside_a_full_peer(run, new_peer, port, wait, *options):
-    program, slow, quick = run(FULL_PEER % wait, *BY_REST, *options), new_peer(), new_peer()
+def answer_beside_a_full_peer(run, new_peer, port, wait):
+    program, slow, quick = run(FULL_PEER % wait, *BY_REST), new_peer(), new_peer()
     slow.connect(port)
     association = quick.connect(port)
     program.await_saying("full")
@@ -160,11 +164,12 @@ def answer_beside_a_full_peer(run, new_peer, port, wait, *options):
     return program
 
 
-def test_a_peer_without_room_holds_up_no_receipt_if_its_messages_are_dropped(run, new_peer, port, aside, tmp_path):
-    program = answer_beside_a_full_peer(run, new_peer, port, "pass", "--counters", counters := tmp_path / "counters")
-    eventually(lambda: (counter(counters, "messages_read_total"), counter(counters, "reads_open")) == (1, 0))
+@pytest.mark.xfail(shows="it does not rest beside a full peer")
+def test_a_peer_without_room_holds_up_no_receipt_if_its_messages_are_dropped(run, new_peer, port, aside):
+    program = answer_beside_a_full_peer(run, new_peer, port, "pass")
+    time.sleep(2)  # for its rest
     program.crash()
-    assert aside.payloads() == []
+    assert aside.payloads() == [], "it does not rest beside a full peer"
 
 
 @pytest.mark.parametrize("wait", KEEPING)

@@ -160,3 +160,24 @@ def test_the_packaged_unit_loses_nothing_that_is_queued_for_a_pending_as_at_a_re
     start(*options)
     target.activate()
     eventually(lambda: target.got(DATA))
+
+
+def test_data_that_was_dropped_is_not_delivered_behind_later_data_by_a_successor(start, peer, port, aside):
+    def send(serial):
+        source.send(DATA, source.context + part(0x0210, source.point_code, 11, 5 << 24, serial))
+
+    def serials(messages):
+        return [each.partition(bytes([0, 0, 0, 11, 5, 0, 0, 0]))[2][3] for each in messages]
+
+    program, source = start("--finished-by", "answer"), Asp(peer, port).register(1).activate()
+    send(0)
+    source.send(0x0303, b"")  # A heartbeat's answer shows that the STP has got that far.
+    eventually(lambda: source.got(0x0306))
+    target = Asp(peer, port).register(11).activate()
+    send(1)
+    eventually(lambda: target.got(DATA))
+    program.crash()
+    start("--finished-by", "answer")
+    send(2)
+    eventually(lambda: 2 in serials(target.got(DATA)))
+    assert (serials(target.got(DATA)), serials(aside.payloads())) == ([1, 2], [0])

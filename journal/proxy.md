@@ -116,7 +116,7 @@ The network can also deliver a refusal late, as it can to any SCTP endpoint. In 
 So the primary now gives no INIT ACK to an INIT that it has refused in the last 4 s. It stays silent, and does not refuse again: a repeat would have to bind in its turn, and would shut out for ever a peer that always uses one tag.
 A peer that got the refusal draws a new tag, and waits for nothing. The refusals are in a hash table, since a crowd's INIT ACKs would otherwise each search thousands.
 
-**What is left** is a change of primary between the two answers (`--seed 4844 --shards`, and `RefusedInit.KnownBugIsNotAcceptedByASuccessorEither`). It is a bug and no limit, since a design could do better.
+**What was left** was a change of primary between the two answers (`--seed 4844 --shards`), which [has been mended since](bug-successor-forgets-a-refusal.md). It is a bug and no limit, since a design could do better.
 To log each refusal would let any stranger write to both disks. A successor that answered no INIT for 4 s would lengthen every takeover, to mend what needs a refusal, a copy, a delay and a takeover at once.
 Seed 2112 fails in the simulator's own backend, which takes a late cookie of its killed process for a wrong one.
 

@@ -119,9 +119,17 @@ struct Relays {
   static void Fields(auto& self, auto&& visit) { visit(self.datagrams); }
 };
 
+// The primary is about to refuse this INIT: see replication::Refusals. Version 3.0.0 skips it.
+struct Refusal {
+  static constexpr uint8_t kType = 13;
+  uint64_t init = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.init); }
+};
+
 // Types 9 and 10 are no longer used.
-using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk, Relays>;
-inline constexpr uint8_t kLastType = Relays::kType;
+using Message =
+    std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk, Relays, Refusal>;
+inline constexpr uint8_t kLastType = Refusal::kType;
 
 }  // namespace link
 

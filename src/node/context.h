@@ -5,6 +5,7 @@
 #include "node/config.h"
 #include "node/counters.h"
 #include "node/environment.h"
+#include "replication/refusals.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::node {
@@ -47,6 +48,7 @@ struct Context {
   Link link{environment};
   NoteKeeper revealed{membership, arbiter, watch, environment};
   flow::Policy load;
+  replication::Refusals refusals;
   log::Context log{config, environment, counters, watch, mate, arbiter, membership, load, revealed, link};
 };
 

@@ -159,7 +159,9 @@ void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
   const bool sound = context_.link.OnBytes(id, bytes, [&](const link::Message& message) {
     if (const auto* relay = std::get_if<link::Relay>(&message))
       self_test_.OnRelayed(replica_->associations, relay->datagram);
-    return work_->OnLinkMessage(id, message);
+    const auto* refusal = std::get_if<link::Refusal>(&message);
+    if (refusal) context_.refusals.Note(refusal->init, now);
+    return refusal || work_->OnLinkMessage(id, message);
   });
   if (sound) return;
   ++context_.counters.malformed_from_mate;

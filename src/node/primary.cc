@@ -220,8 +220,17 @@ void Primary::PassBarrier() {
   barrier_.DropIf(
       [&](const sctp::Datagram& denial) { return sctp::ReachesAssociation(log_.replica().associations, denial); });
   // A single gateway is confirmed for ever, but the barrier notes when each packet has passed.
-  barrier_.Pass(std::min(confirmed_at, context_.watch.now() + 1ns), gate_,
-                [&](const sctp::Route& route) { return egress_.MateServes() && !egress_.IsOwn(route.local); });
+  barrier_.Pass(
+      std::min(confirmed_at, context_.watch.now() + 1ns), gate_,
+      [&](const sctp::Route& route) { return egress_.MateServes() && !egress_.IsOwn(route.local); },
+      [&](ByteView denial) { NoteIfRefusal(denial); });
+}
+
+void Primary::NoteIfRefusal(ByteView denial) {
+  const auto init = replication::Refusals::RefusedBy(denial);
+  if (!init) return;
+  context_.refusals.Note(*init, context_.watch.now());
+  if (session()) context_.link.Offer(session()->connection, link::Refusal{*init});
 }
 
 void Primary::DropDismissedMate() {

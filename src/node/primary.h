@@ -77,7 +77,9 @@ class Primary final : public Work, private sctp::PacketSink {
 
  private:
   void Send(const sctp::Datagram& datagram) override {
-    if (barrier_.Admits(datagram, context_.watch.now())) gate_.Hold(replication::ToPeer{datagram});
+    const Instant now = context_.watch.now();
+    if (barrier_.Admits(datagram, now) && context_.refusals.Admits(datagram.packet, now))
+      gate_.Hold(replication::ToPeer{datagram});
   }
   GateMark MarkTurn() override { return gate_.Mark(); }
   void SendWith(GateMark turn, const sctp::Datagram& datagram) override {
@@ -99,6 +101,7 @@ class Primary final : public Work, private sctp::PacketSink {
   void Dismiss(ConnectionId id, std::string reason);
   void DropDismissedMate();
   void PassBarrier();
+  void NoteIfRefusal(ByteView denial);
   // Returns whether any output left.
   bool Release();
 

@@ -319,6 +319,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
                    for (const sctp::Datagram& datagram : relays.datagrams) Keep(datagram);
                  },
                  [&](const link::Acknowledgement&) {},
+                 [&](const link::Refusal&) {},
                  [&](const link::Hello&) { sound = false; },
                  [&](const link::Holdings&) { sound = false; },
              },

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -19,16 +18,18 @@ class Barrier {
   void Hold(const sctp::Datagram& datagram, Instant now);
   // A round trip begun at `confirmed_at` has found this node to be primary. The packets go on to the gate, since
   // the association's end may itself be a fact that is not yet committed.
-  void Pass(Instant confirmed_at, OutputGate& gate, absl::FunctionRef<bool(const sctp::Route&)> leaves_by_mate);
+  void Pass(
+      Instant confirmed_at, OutputGate& gate, absl::FunctionRef<bool(const sctp::Route&)> leaves_by_mate,
+      absl::FunctionRef<void(ByteView)> on_passed = [](ByteView) {});
   // The mate has sent all that had passed by then.
   void OnMateHasSent(Instant passed_at);
 
   // For every other packet that is made. All copies of an INIT bear one tag, so they must get one answer: a refusal
   // that left after an INIT ACK would end the association. An INIT ACK withdraws those that wait here. One that a
-  // paused mate may still hold cannot be withdrawn, so it is repeated in place of the INIT ACK. While the network
-  // may still hold one, there is no answer.
+  // paused mate may still hold cannot be withdrawn, so it is repeated in place of the INIT ACK. Those that
+  // have left are for Refusals.
   bool Admits(const sctp::Datagram& datagram, Instant now) {
-    return (waiting_.empty() && with_mate_.empty() && refused_.empty()) || Reconcile(datagram, now);
+    return (waiting_.empty() && with_mate_.empty()) || Reconcile(datagram, now);
   }
   // Forgets the packets for which `is_overtaken` holds.
   void DropIf(auto&& is_overtaken) {
@@ -48,13 +49,9 @@ class Barrier {
   };
 
   bool Reconcile(const sctp::Datagram& datagram, Instant now);
-  void NoteRefusal(ByteView denial, Instant now);
-  void ForgetRefusals(Instant now);
 
   std::deque<Waiting> waiting_;
-  std::deque<Waiting> with_mate_;                      // each with the time at which it passed
-  absl::flat_hash_map<uint64_t, Instant> refused_;     // when each INIT last was, by its ports and tag
-  std::deque<std::pair<uint64_t, Instant>> refusals_;  // the oldest first
+  std::deque<Waiting> with_mate_;  // each with the time at which it passed
 };
 
 }  // namespace hitless::replication

@@ -306,8 +306,7 @@ TEST_F(RefusedInitOfASingleGateway, IsNotAcceptedWhileTheNetworkMayHoldItsRefusa
   EXPECT_TRUE(IsAccepted(Side::kA, 7));
 }
 
-// Fails with: knows nothing of the refusal
-TEST_F(RefusedInit, KnownBugIsNotAcceptedByASuccessorEither) {
+TEST_F(RefusedInit, IsNotAcceptedByASuccessorEither) {
   pair.Kill(Side::kA);
   pair.RunFor(500ms);
   ASSERT_TRUE(IsAccepted(Side::kB, 8));

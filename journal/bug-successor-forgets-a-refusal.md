@@ -1,0 +1,18 @@
+# A successor accepted an INIT that the pair had just refused
+
+**Found by** the simulator (K51), and shown on real processes by the outside check of the record (record-6). A refusal's ABORT was delayed for 2 s, past a planned switchover. It ended the association that the peer's retry had opened.
+
+**Cause.** The primary answers no INIT that it has refused in the last 4 s, but that list was the primary's own and ended with its role.
+
+**Fix.** The list, `replication::Refusals`, now lasts as long as the process. The primary sends each refusal to its follower over the link before the ABORT leaves, and so before any hand-over.
+
+| option | why not |
+| --- | --- |
+| A fact in the log | Any stranger could write to both disks. |
+| A filter in the heartbeat | A crowd of refusals would fill it, and the successor would answer no INIT for 4 s. |
+
+**What is left.** The message is not acknowledged, and is dropped while the link is congested. A follower that has just started lacks the earlier ones. And an ABORT that the network holds for over 4 s still ends the association, as with any SCTP stack.
+
+**Cost.** One small message on the link for each refusal. A mate of 3.0.0 skips it.
+
+**Test.** `RefusedInit.IsNotAcceptedByASuccessorEither`, which was a known bug's.

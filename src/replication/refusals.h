@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace hitless::replication {
+
+// The INITs that the pair has lately refused, whichever machine was its primary.
+//
+// All copies of an INIT bear one tag, so a refusal that arrived late would end the association that another copy had
+// opened. While the network may still hold a refusal, its INIT therefore gets no answer.
+class Refusals {
+ public:
+  using Name = uint64_t;  // of an INIT: its ports and its tag
+
+  // Of the INIT that this packet refuses, if any.
+  static std::optional<Name> RefusedBy(ByteView packet);
+
+  void Note(Name init, Instant now);
+  // Whether the packet is anything but the INIT ACK to one of these.
+  bool Admits(ByteView packet, Instant now) { return refused_at_.empty() || !Contradicts(packet, now); }
+
+ private:
+  bool Contradicts(ByteView packet, Instant now);
+  void Forget(Instant now);
+
+  absl::flat_hash_map<Name, Instant> refused_at_;  // most recently
+  std::deque<std::pair<Name, Instant>> in_order_;  // the oldest first
+};
+
+}  // namespace hitless::replication

@@ -49,6 +49,15 @@ class RulesTest : public Site {
     return Count(heard, 1, 300ms) == 1;
   }
 
+  // The host has seen no INIT.
+  bool CookieEchoArrives(uint16_t port, Duration within) {
+    const FileDescriptor heard = a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
+    const std::array<uint16_t, 8> packet = {htons(5000), htons(port), 0, htons(1), 0, 0, htons(10 << 8), htons(4)};
+    const SocketAddress to(*IpAddress::Parse(Address(kA)), 0);
+    sendto(peer_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP).get(), packet.data(), sizeof packet, 0, to.raw(), to.size());
+    return Count(heard, 1, within) == 1;
+  }
+
   void AddSecondInterface() {
     switch_.Run(fmt::format("ip link add to-a1 up master switch type veth peer name eth1 netns {}", a_.path()));
     a_.Run("ip link set eth1 up");
@@ -87,15 +96,16 @@ TEST_P(RulesTest, StatefulFirewallJudgesAPacketOfAnUnseenAssociationByItsPort) {
   const auto kernel = StartServing(ConfigOf(Side::kA));
   a_.Run(R"(nft 'table inet host { chain input { type filter hook input priority 0;
             meta l4proto sctp ct state invalid drop; sctp dport 2905 accept; meta l4proto sctp drop; }; }')");
-  const FileDescriptor heard = a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
-  const auto passes = [&](uint8_t low_byte_of_port) {
-    const std::array<uint8_t, 16> cookie_echo = {19, 136, 11, low_byte_of_port, 0, 0, 0, 1, 0, 0, 0, 0, 10, 0, 0, 4};
-    const SocketAddress to(*IpAddress::Parse(Address(kA)), 0);
-    sendto(peer_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP).get(), cookie_echo.data(), 16, 0, to.raw(), to.size());
-    return Count(heard, 1, low_byte_of_port == 2905 % 256 ? 3s : 300ms) == 1;
-  };
-  EXPECT_TRUE(passes(2905 % 256));
-  EXPECT_FALSE(passes(2906 % 256));
+  EXPECT_TRUE(CookieEchoArrives(2905, 3s));
+  EXPECT_FALSE(CookieEchoArrives(2906, 300ms));
+}
+
+// Fails with: drops the rest of a handshake
+TEST_P(RulesTest, KnownBugFirewallThatAdmitsOnlyNewConnectionsPassesAHandshakeThatATrialDivides) {
+  const auto kernel = StartServing(ConfigOf(Side::kA));
+  a_.Run(R"(nft 'table inet host { chain input { type filter hook input priority 0;
+            ct state established accept; ct state new sctp dport 2905 accept; meta l4proto sctp drop; }; }')");
+  EXPECT_TRUE(CookieEchoArrives(2905, 300ms)) << "The firewall drops the rest of a handshake.";
 }
 
 // A peer that checks its neighbours writes from its link-local address, to which the host always has a route.

@@ -62,6 +62,20 @@ TEST_F(PortThatLosesThreeInFour, StaysBlamedForLossOnceThatIsNamed) {
   });
 }
 
+// Fails with: called protected again
+TEST(WayToOnePeerThatLosesThreeInFour, KnownBugIsNotCalledSoundForOneLuckyAnswer) {
+  ProbedPair site(8);
+  std::mt19937 dice;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is to be the same
+  const auto is_protected = [&] { return site.verdict().is_redundant(); };
+  for (int onset = 0; onset < 10; ++onset) {
+    site.is_answered = [&](const auto& probe) { return probe.from == Side::kA || probe.peer != 0 || dice() % 4 == 0; };
+    ASSERT_TRUE(site.Ever(std::not_fn(is_protected), 60s));
+    ASSERT_FALSE(site.Ever(is_protected, 2s)) << "The pair is called protected again.";
+    site.is_answered = [](const auto&) { return true; };
+    site.Run(30s);
+  }
+}
+
 // Each machine's kernel repeats its lookup of the next hop once a second, at a moment of its own.
 TEST(NetworkThatReturns, IsBlamedOnNeitherMachineThoughOneFindsItLater) {
   ProbedPair site(4);

@@ -56,7 +56,7 @@ add_test(NAME sim.survives_races COMMAND hitless-sim --class races --seeds 150)
 add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
 add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60)
 add_test(NAME sim.keeps_workers_through_several_faults COMMAND hitless-sim --class crews --seeds 150)
-add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spares --seeds 150 --reach
+add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spares --seeds 400 --reach
          "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
 add_test(NAME sim.delivers_spools_through_faults COMMAND hitless-sim --class spools --seeds 200 --reach
          "application: release" "spool: piece fetched" "spool: releases passed on" "spool: call from a spare"

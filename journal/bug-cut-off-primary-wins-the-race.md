@@ -10,4 +10,4 @@
 
 **Cost.** If the standby dies while the application takes over 80 ms to answer, the primary may wait up to 160 ms before it goes on alone, as it does when it keeps reading.
 
-**Tests.** `Pair.SilenceOfTheApplicationStandsThoughThePrimaryStopsReadingLater`, and `sim.has_a_witness_for_a_floating_address_on_two_networks`.
+**Tests.** `Pair.SilenceOfTheApplicationStandsThoughThePrimaryStopsReadingLater`, and `sim.has_a_witness_for_a_floating_address_on_two_networks`, which has seed 1070 and keeps its history only until the core changes. 4,000 seeds of the class pass.

@@ -6,4 +6,4 @@
 
 **Fix.** A standby keeps the last findings while both machines are standbys, and only marks the verdict as out of sync. After a mate has given way for the peers' sake, its address is withheld until the first trial, 3.5 s later, unless the new primary needs the mate.
 
-**Tests.** `StandbysAddress.StaysAwayFromAMateThatHasGivenWay*` and `HolderOfFloatingAddress.DoesNotGetItBackAfterGivingWayForDeafness`.
+**Tests.** `StandbysAddress.StaysAwayFromAMateThatHasGivenWay*` fails without the second fix. No test fails without the first: `HolderOfFloatingAddress.DoesNotGetItBackAfterGivingWayForDeafness` plays the whole fault, and never meets either race. The find's script passed nine runs of nine.

@@ -15,8 +15,8 @@
 - The first version failed 6 of 200 seeds, five of them with three round trips in four lost. We guessed that the silences were too long to count as scattered, and allowed 1 s behind a wall: 2 of 300 were left. The other cause was that a machine counts nothing for 0.5 s after its mate has had its address, and each lost peer made the mate borrow it twice a second. Loans are now exempt for such peers.
 - That made the holder be blamed for the peers' own loss in 14 runs of 39. The borrower's failures are excused around a loan, and its answers still counted, so it looked perfect. Those failures now count in the holder's favour.
 
-**Result.** 397 of 400 seeds pass, and the worst stall is 1.0 s. The other three have shadowing, where a primary that misses only some peers never gives way.
+**Result.** 397 of 400 seeds pass, and the worst stall is 1.0 s. The other three had shadowing, where a primary that misses only some peers never gives way, and such a peer has no other address to turn to. The standby now sends to those peers from the floating address. After that, 260 of 260 seeds with varied settings passed.
 
 **Cost.** Heavy loss on the peers' own ways moves the address for about 0.2 s, after pauses that double from 0.5 s to 2 min. Light loss on the holder's port still goes unseen.
 
-**Tests.** `HolderOfFloatingAddress.*`, and `sim.takes_a_floating_address_from_a_bad_port`, which was a known bug's.
+**Tests.** `HolderOfFloatingAddress.*`, and `sim.takes_a_floating_address_from_a_bad_port`, which was a known bug's. `sim.serves_a_floating_address_that_a_shadowing_primary_misses` has the case with shadowing.

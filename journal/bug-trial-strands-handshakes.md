@@ -12,7 +12,7 @@
 | `ct state invalid notrack` | It does the same, but a test of the state turns tracking on for the whole host. |
 | The borrower drops INITs | Each handshake in a trial would wait RTO.Initial, on sites without a firewall too, and DATA would still be lost. |
 
-**What is left.** A firewall that admits a port only as `new` or `established` drops untracked packets too. Nothing in nftables can give a packet a connection. The lender could send a relayed INIT through its own loopback, which was not tried.
+**What is left.** A firewall that admits a port only as `new` or `established` drops untracked packets too. Nothing in nftables can give a packet a connection. The lender could send a relayed INIT through its own loopback, which was not tried. `RulesTest.KnownBugFirewallThatAdmitsOnlyNew*` shows it.
 
 **Cost.** One more chain on the way in, with a comparison for each service address.
 

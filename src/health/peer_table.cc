@@ -275,7 +275,10 @@ void PeerTable::FollowBlame(const Peer& peer, Way& way) {
   } else if (row.latest(self_) == Outcome::kOnlySmall) {
     way.narrow_since = way.narrow_since.value_or(now);
   } else if (row.latest(self_) == Outcome::kSilent) {
-    for (const sctp::Route& route : way.routes) survey_.broken_ways.emplace(route.local, route.remote);
+    for (const sctp::Route& route : way.routes) {
+      survey_.broken_ways.emplace(route.local, route.remote);
+      if (peer.Shuns(Other(self_))) survey_.broken_only_ways.emplace(route.local, route.remote);
+    }
   }
 }
 

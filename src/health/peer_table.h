@@ -117,6 +117,7 @@ class PeerTable {
     AwakeTime lost_peer_answered_at = kLongAgoAwake;
     bool awaits_second_trial = false;  // The mate would be blamed if one of those answered this machine again.
     sctp::Ways broken_ways;            // those of this machine's that are silent, unlike the mate's
+    sctp::Ways broken_only_ways;       // those of them whose peers take no address of the mate's
     // By this machine's address: whether all the ways on its network are silent to both, of peers that answer on
     // another.
     absl::flat_hash_map<IpAddress, bool> network_is_down;

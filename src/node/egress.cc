@@ -29,6 +29,7 @@ void Egress::Send(Samples samples) {
 // here. Where addresses do not move, it then needs an address of ours. That will do only if there is just one: the
 // association may not have named another, and its peer would abort.
 void Egress::Transmit(sctp::Datagram datagram) {
+  if (HasDetours() && TakesDetour(datagram)) return;
   if (IsOwn(datagram.route.local)) return context_.environment.SendPacket(datagram);
   const Side side = context_.config.pair.side;
   const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, side, datagram.route.remote.family());
@@ -37,10 +38,8 @@ void Egress::Transmit(sctp::Datagram datagram) {
   const bool hopeless = (own || may_send_as_mate) && IsMateCutOff() && !sctp::IsLoneHeartbeat(datagram);
   const bool spares_link = SparesLink() && !sctp::IsLoneHeartbeat(datagram);
   const bool by_mate = MateServes() && !hopeless && !spares_link && mate_->HasRoomForPackets();
-  if (by_mate && context_.link.Offer(mate_->session()->connection, link::Emit{epoch_, datagram})) {
-    ++context_.counters.packets_sent_through_mate;
-    mate_->link_gauge().OnPacketSent(datagram.packet.size());
-  } else if (may_send_as_mate) {
+  if (by_mate && SendByMate(datagram)) return;
+  if (may_send_as_mate) {
     context_.environment.SendPacket(datagram);
   } else if (own) {
     datagram.route.local = *own;
@@ -53,8 +52,26 @@ void Egress::Transmit(sctp::Datagram datagram) {
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
   const bool reaches_peers = !packets->is_untried && ReachesPeers();
   const bool needs_mate = !MaySendAsMate() || (MateServes() && !reaches_peers);
-  if (IsOwn(packets->local) || !needs_mate) return context_.environment.SendPackets(packets);
+  if (IsOwn(packets->local) ? !HasDetours() : !needs_mate) return context_.environment.SendPackets(packets);
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
+}
+
+// With shadowing a primary keeps its role though it misses some peers, since they can turn to the mate's address. One
+// that takes only ours cannot, so the mate sends to it from that.
+bool Egress::HasDetours() const {
+  return !context_.peers.found().broken_only_ways.empty() && context_.steering.shadows() && MateServes();
+}
+
+bool Egress::TakesDetour(const sctp::Datagram& datagram) {
+  if (!context_.peers.found().broken_only_ways.contains({datagram.route.local, datagram.route.remote})) return false;
+  return mate_->HasRoomForPackets() && SendByMate(datagram);
+}
+
+bool Egress::SendByMate(const sctp::Datagram& datagram) {
+  if (!context_.link.Offer(mate_->session()->connection, link::Emit{epoch_, datagram})) return false;
+  ++context_.counters.packets_sent_through_mate;
+  mate_->link_gauge().OnPacketSent(datagram.packet.size());
+  return true;
 }
 
 bool Egress::ReachesPeers() const {

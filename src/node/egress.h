@@ -34,6 +34,9 @@ class Egress {
   };
 
   void Send(Samples samples);
+  bool HasDetours() const;
+  bool TakesDetour(const sctp::Datagram& datagram);
+  bool SendByMate(const sctp::Datagram& datagram);
   bool ReachesPeers() const;
   bool SparesLink() const;
   bool MaySendAsMate() const;

@@ -143,7 +143,6 @@ TEST_F(HolderOfFloatingAddress, GivesWayIfItsPortDropsLargePackets) {
   EXPECT_FALSE(site_.EverSays("protected", 10s));
 }
 
-// The new primary waits for the last facts, and meanwhile hears the old one as a standby.
 TEST_F(HolderOfFloatingAddress, DoesNotGetItBackAfterGivingWayForDeafness) {
   site_.is_answered = [&](const Probe& probe) { return site_.receiver(probe) == Side::kB; };
   ASSERT_TRUE(site_.Ever([&] { return site_.pair.node(Side::kB).role() == Role::kPrimary; }, 2s));

@@ -52,6 +52,8 @@ add_test(NAME sim.serves_through_nats_and_firewalls COMMAND hitless-sim --class 
 add_test(NAME sim.serves_one_floating_address COMMAND hitless-sim --floating --class single --seeds 100)
 add_test(NAME sim.keeps_a_floating_address_through_any_cuts COMMAND hitless-sim --floating --class cuts --seeds 128)
 add_test(NAME sim.has_a_witness_for_a_floating_address_on_two_networks COMMAND hitless-sim --floating --class cuts --seed 1070)
+add_test(NAME sim.serves_a_floating_address_that_a_shadowing_primary_misses COMMAND hitless-sim --floating --class ports
+         --settings varied --seed 300 --seeds 50)
 add_test(NAME sim.survives_races COMMAND hitless-sim --class races --seeds 150)
 add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
 add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60)

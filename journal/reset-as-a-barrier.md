@@ -33,3 +33,4 @@ We serve it 6 s after the Reset at the earliest. If it then acknowledges, the as
 ## Evidence
 
 `RandomSuccessions.*` runs the real `Reset` and `Transcript` against a node with one to three associations, with loss, delay, pauses and takeovers. It has 1,050 successions, and 25,000 passed once.
+The outside script then ran on real processes and Linux's SCTP, with 2% loss each way, paused nodes, and a node with two associations. No subscriber got another's message in 1,000 successions behind the proxy, mostly forced drains, or in 750 under `hitless exec`.

@@ -81,7 +81,9 @@ bool BeginsWithFlippedEntry(uint64_t segment, ByteView bytes) {
     return Syndrome(segment, {type, bytes.subspan(kHead, supposed - sizeof type)});
   };
   for (int bit = 0; bit < 32; ++bit) {
-    if (syndrome_with(length ^ 1u << bit) == 0u) return true;
+    // The checksum of no bytes is the segment's number, which a batch's position can equal.
+    const uint32_t supposed = length ^ 1u << bit;
+    if (supposed > sizeof type + sizeof(uint32_t) && syndrome_with(supposed) == 0u) return true;
   }
   const std::optional<uint32_t> syndrome = syndrome_with(length);
   const bool knows_type = type == SegmentHeader::kType || type == WalBatch::kType;

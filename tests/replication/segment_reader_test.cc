@@ -46,6 +46,17 @@ TEST_F(Segment, CutAnywhereInTheLastBatchIsATornTail) {
   }
 }
 
+// The checksum of no bytes is the segment's number, and a batch begins with its position.
+TEST_F(Segment, TornBatchWhosePositionIsTheSegmentsNumberIsNoCorruption) {
+  for (size_t size = 0; size < 300; ++size) {
+    Bytes bytes;
+    AppendEntry(bytes, /*segment=*/1, SegmentHeader{});
+    const size_t start = bytes.size();
+    AppendEntry(bytes, /*segment=*/1, WalBatch{Position{1}, Position{}, Bytes(size, 'x')});
+    EXPECT_EQ(Read(ByteView(bytes).first(start + 20), /*segment=*/1), std::pair(0, Ending::kTorn)) << size;
+  }
+}
+
 TEST_F(Segment, UnsyncedWritesThatLandedOutOfOrderAreATornTail) {
   std::fill(bytes_.begin() + starts_[3], bytes_.begin() + starts_[4], 0);
   EXPECT_EQ(Read(bytes_), std::pair(3, Ending::kTorn));

@@ -144,6 +144,7 @@ void FairOrder::LookAt(DeliveryNumber number, const Delivery& delivery, bool is_
   }
   bool stays = !burst_ || is_of_flooding_peer;
   delivery.Visit(Overloaded{[&](const SendFailed&) { stays = true; },
+                            [&](const Answered&) { stays = !left_behind_.empty(); },
                             [&](const Up& up) { stays = stays || FollowsDownLeftBehind(up); },
                             [&](const Down& down) {
                               const std::vector<IpAddress>& addresses = down.info.peer_addresses;

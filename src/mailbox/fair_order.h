@@ -13,7 +13,8 @@ namespace hitless::mailbox {
 // An application reads in one order, but knows that order only as far as it has been offered. Beyond that, other
 // deliveries *overtake* a *flood*: the notices of failed sends, a long burst of one association's, and the messages of
 // a peer that has far more unread than the rest. Nothing overtakes within an association, and no Up overtakes a Down
-// of the same address. The flood keeps at least every other place.
+// of the same address. The flood keeps at least every other place. The answer to an order overtakes nothing, since
+// `hitless exec` takes it to say that it has had all the ends and failed sends that were waiting.
 //
 // The queue may hold millions. So each delivery is looked at once, a few thousand in a turn:
 //

@@ -13,13 +13,16 @@ const std::string& IdOf(Backend::Record& record) {
 
 }  // namespace
 
-// The checkpoint may be an application's too. To mistake one that fits does no harm.
-Pool::Checkpoint Pool::CheckpointIn(const client::Resumed& resumed) {
+bool Pool::IsOwnCheckpoint(ByteView stored) {
   constexpr Second kMostSeconds = UINT32_MAX / 2;
   Checkpoint checkpoint;
-  const bool is_ours = DecodeFields(resumed.checkpoint, checkpoint) && checkpoint.copies.second < kMostSeconds &&
-                       checkpoint.copies.run % 2 == 1;
-  return is_ours ? checkpoint : Checkpoint{};
+  return DecodeFields(stored, checkpoint) && checkpoint.copies.second < kMostSeconds && checkpoint.copies.run % 2 == 1;
+}
+
+Pool::Checkpoint Pool::CheckpointIn(const client::Resumed& resumed) {
+  Checkpoint checkpoint;
+  if (IsOwnCheckpoint(resumed.checkpoint)) DecodeFields(resumed.checkpoint, checkpoint);
+  return checkpoint;
 }
 
 Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, client::Resumed resumed)

@@ -21,6 +21,9 @@ class Pool {
 
   Pool(const Host& host, Instant now, int64_t time, size_t table_limit, client::Resumed resumed);
 
+  // Whether a pool has written that checkpoint, and no application. To mistake one that fits loses no message.
+  static bool IsOwnCheckpoint(ByteView stored);
+
   // These must wait while `is_held_up`.
   void OnEvents(Instant now, int64_t time, std::span<client::Event> events);
   void Reconfigure();

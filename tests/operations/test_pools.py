@@ -155,6 +155,25 @@ def test_a_reload_refuses_a_pool_that_would_take_an_applications_associations(ma
         assert "Give the pool another name" in gateway.ask("reload", expect=1)["error"]
 
 
+def test_a_pool_that_one_machine_has_begun_is_added_on_the_other(pool):
+    site = pool.site
+    pool.start(THREE)
+    primary, standby = sorted((site.a, site.b), key=lambda each: each.status()["role"])
+    for gateway in primary, standby:
+        gateway.append(f'[pool.more]\nbackends = ["{THREE}"]')
+        gateway.append('[[listener]]\nport = 2906\ntransport = "udp"\npool = "more"')
+
+    def added():
+        return next((each for each in primary.status()["pools"] if each["name"] == "more"), {})
+
+    primary.ask("reload")
+    eventually(lambda: added().get("accepts"))
+    site.start_peer([2906])
+    eventually(lambda: added()["peers"] == 1)
+    standby.ask("reload")
+    await_protection(site.a, site.b)
+
+
 def test_with_no_backend_peers_are_closed_and_refused_and_their_messages_listed(pool):
     site = pool.site
     pool.open_peers()

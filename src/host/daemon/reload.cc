@@ -8,6 +8,7 @@
 #include "host/config/objections.h"
 #include "host/config/parts.h"
 #include "host/config/settings.h"
+#include "proxy/pool.h"
 
 namespace hitless::host {
 namespace {
@@ -53,8 +54,12 @@ absl::Status CheckKeysKeepThePairTogether(Daemon& daemon, const Config& running,
 absl::Status CheckNewPoolsTakeNothingOver(Daemon& daemon, const Config& running, const Config& loaded) {
   for (const proxy::PoolSettings& pool : loaded.pools) {
     if (std::ranges::count(running.pools, pool.name, &proxy::PoolSettings::name) != 0) continue;
-    const std::optional<bool> is_in_use =
-        daemon.OnLoop([&daemon, name = pool.name] { return daemon.HoldsAnythingFor(name); });
+    const std::optional<bool> is_in_use = daemon.OnLoop([&daemon, name = pool.name] {
+      // The other machine may have been reloaded first.
+      const mailbox::Mailbox* const mailbox = daemon.gateway().node().copies().front()->mailboxes.Find(name);
+      return !(mailbox && proxy::Pool::IsOwnCheckpoint(mailbox->position().checkpoint)) &&
+             daemon.HoldsAnythingFor(name);
+    });
     if (is_in_use == false) continue;
     return absl::FailedPreconditionError(fmt::format(
         "nothing was changed, because the application '{0}' still has messages or associations, which the new pool of "

@@ -6,8 +6,8 @@ Found by the outside test of radio networks (radio-8). Status: mended.
 
 **Cause.** Any Error Indication rejected the oldest open request.
 
-**Fix.** One that names a UE rejects nothing, and any other only a Setup. An update has a Failure of its own (TS 38.413, 10.3.4).
+**Fix.** One that names a UE rejects nothing, and any other only a Setup, unless its Criticality Diagnostics name the update. A later Setup ends an open update. An update has a Failure of its own (TS 38.413, 10.3.4).
 
 **Tests.** `Succession.NgapUpdateOutlastsAnErrorIndicationAboutSomethingElse`.
 
-**Cost.** An update that was really answered by an Error Indication is given to the successor once more.
+**Cost.** An update that was really answered by an Error Indication that names nothing is given to the successor once more.

@@ -19,7 +19,7 @@ struct Numbers {
   uint8_t setup, nodes_update, cores_update, error_indication, reset, overload_start, overload_stop;
   uint8_t initial_ue_message, ue_context_release;
   // Identifiers of information elements.
-  uint8_t global_node_id, cores_ue_id, nodes_ue_id, ue_ids, cause, reset_type, capacity;
+  uint8_t global_node_id, cores_ue_id, nodes_ue_id, ue_ids, cause, reset_type, capacity, diagnostics;
   std::array<uint8_t, 4> introduction;  // the node's identity and areas, and the core's
   uint8_t unspecified_cause;            // of the group "misc", encoded
 };
@@ -41,6 +41,7 @@ constexpr Numbers kNgap = {.payload_protocol = 60,
                            .cause = 15,
                            .reset_type = 88,
                            .capacity = 86,
+                           .diagnostics = 19,
                            .introduction = {27, 102, 96, 80},
                            .unspecified_cause = 0x8a};
 constexpr Numbers kS1ap = {.payload_protocol = 18,
@@ -60,6 +61,7 @@ constexpr Numbers kS1ap = {.payload_protocol = 18,
                            .cause = 2,
                            .reset_type = 92,
                            .capacity = 87,
+                           .diagnostics = 58,
                            .introduction = {59, 64, 105, 105},
                            .unspecified_cause = 0x44};
 
@@ -159,6 +161,12 @@ Move ClassifyRan(Protocol protocol, ByteView message) {
   const Move::Kind kind = kChoices[message[0] >> 5];
   const uint32_t procedure = message[1];
   if (procedure == numbers.error_indication) {
+    // Its Criticality Diagnostics may begin with the procedure that it is about (TS 38.413, 9.3.1.3).
+    constexpr uint32_t kHasProcedure = 0x40;
+    const ByteView diagnostics = ValueOf(message, numbers.diagnostics);
+    const bool names_one = diagnostics.size() > 1 && (diagnostics[0] & kHasProcedure) != 0;
+    if (names_one && (diagnostics[1] == numbers.nodes_update || diagnostics[1] == numbers.cores_update))
+      return {.kind = kRejection, .effect = Move::Effect::kSet, .procedure = diagnostics[1]};
     const bool is_about_ue = UeConnectionOf(protocol, message).role != UeConnection::Role::kNone;
     return is_about_ue ? Move{} : Move{.kind = kRejection, .procedure = Move::kAnyProcedure};
   }

@@ -267,6 +267,9 @@ bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter, uint
   if (asked != steps_.end() &&
       std::any_of(steps_.begin(), asked, [&](const Step& each) { return IsOpenOpposite(each, asker, move); }))
     return false;
+  // A Setup replaces all configuration (TS 38.413, 8.7.1.1), also that of an earlier update which has had no answer.
+  if (asked != steps_.end() && IsRan(protocol_) && move.effect == Move::Effect::kOpen)
+    steps_.erase(std::remove_if(steps_.begin(), asked, IsOpenRequest), asked);
   std::optional<Step> step = TakeUnanswered(asker, move);
   if (!step && !Undoes(move.effect)) return false;
   if (!step) step = StepOf(asker, move);  // RFC 4666, 4.3.4: the other side may end a state unasked.

@@ -425,9 +425,10 @@ TEST_F(Succession, NgSetupIsFollowedByTheUpdatesThatStillCount) {
   EXPECT_EQ(Replayed(), Messages{setup});
 }
 
-TEST_F(Succession, NgapSetupThatDrewAnErrorIndicationIsNotReplayed) {
+TEST_F(Succession, NgapRequestThatDrewAnErrorIndicationIsNotReplayed) {
   protocol = Protocol::kNgap;
   const Bytes error = Ngap(0, 9, {15}), setup = Ngap(0, 21, {27});
+  Asks(kPeer, Ngap(0, 35, {82}), error);
   Asks(kPeer, Ngap(0, 21, {82}), error);
   Asks(kPeer, setup, Ngap(1, 21));
   EXPECT_EQ(Replayed(), Messages{setup});
@@ -442,6 +443,17 @@ TEST_F(Succession, NgapUpdateOutlastsAnErrorIndicationAboutSomethingElse) {
   Says(kProgram, Ngap(0, 9, {10, 85, 15}));
   Says(kProgram, Ngap(0, 9, {15}));
   EXPECT_TRUE(transcript.Holds(update));
+}
+
+TEST_F(Succession, NgapUpdateThatAnErrorIndicationNamesIsNotReplayed) {
+  protocol = Protocol::kNgap;
+  const Bytes setup = Ngap(0, 21, {27});
+  Bytes error = Ngap(0, 9, {19}, 2);
+  error.end()[-2] = 0x40;
+  error.back() = 35;
+  Asks(kPeer, setup, Ngap(1, 21));
+  Asks(kPeer, Ngap(0, 35, {82}), error);
+  EXPECT_EQ(Replayed(), Messages{setup});
 }
 
 TEST_F(Succession, OverloadThatHasEndedIsNotReplayedThoughAnUpdateCameBetween) {

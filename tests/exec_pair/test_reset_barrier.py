@@ -86,6 +86,24 @@ def test_a_message_about_a_ue_that_is_fed_back_after_a_reset_stays_listed(
     assert aside.await_payloads(1) == [NGAP.opening(1)] and NGAP.opening(1).hex() not in second.said("read")
 
 
+def test_a_predecessors_overload_is_ended_once_and_behind_the_reset(run: Run, peer: Peer, port: int) -> None:
+    start, stop = pdu(0, 22), pdu(0, 23)
+    first, link = run(f"{CORE}    ours.sendto({start}, node)", "--replay", "ngap"), peer.connect(port)
+    peer.send(link, SETUP)
+    peer.await_last(start)
+    first.stop()
+    second = run(CORE, "--replay", "ngap")
+    assert peer.await_messages(4)[2:] == [NGAP.reset, stop]
+    peer.send(link, NGAP.acknowledgement)
+    second.stop()
+    run(CORE, "--replay", "ngap")
+    peer.await_messages(5)
+    peer.send(link, NGAP.acknowledgement)
+    peer.send(link, JOINING)
+    peer.await_last(pdu(1, 35))
+    assert peer.got()[4:] == [NGAP.reset, pdu(1, 35)]
+
+
 def test_a_reset_of_the_peer_needs_a_receipt(run: Run, peer: Peer, port: int, aside: Aside) -> None:
     node = Node(run, peer, port, NGAP, *BY_CALL)
     node.send(NGAP.reset)

@@ -10,6 +10,8 @@ Found by the outside test of `hitless exec` (exec-5).
 
 **Rejected.** To withhold those responses. A server that is still at work takes the successor's repeat for a retransmission, and answers once, with the old Via. That only answer would be lost.
 
-**Cost.** A successor keeps a hash of each of its last 262,144 to 524,288 such requests, and looks for the top Via of each SIP message on an inherited association. A response that comes by UDP or TCP is out of our sight.
+**Cost.** A successor keeps a hash of each of its last 262,144 to 524,288 such requests, and looks for the top Via of each SIP message on an inherited association.
+
+**What is left.** A response that comes by UDP or TCP is out of our sight, and the test of this change (programs-5) had 17 of 600 such go astray. With `sctp_assoc_reuse` off in Kamailio's script none did, in one run. The unit cannot set that by `--modparam` alone, since the module is not loaded by then.
 
 **Tests.** `test_the_response_to_a_predecessors_forward_reaches_its_own_client`, and `SipLinksTest`.

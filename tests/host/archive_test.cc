@@ -55,6 +55,7 @@ class Archiving : public ::testing::Test {
 
   const Instant now{};
   const Bytes contents = Archive::Pack(std::vector<Bytes>{{1, 2, 3}, {4, 5}});
+  const Archive::File drop_note{.run = {"my-app@1"}, .last_second = 1};  // of Add(1, 0)
   ArchiveFolder folder;
   Archive archive{folder};
 };
@@ -76,7 +77,7 @@ TEST_F(Archiving, AFileThatHasGoneFromTheFolderIsDamagedUntilItIsReleased) {
   next.CheckNext();
   EXPECT_TRUE(next.HasDamaged(file));
   ASSERT_TRUE(next.Drop(now, {"my-app"}).ok());
-  EXPECT_TRUE(folder.files.empty());
+  EXPECT_EQ(folder.List(), std::vector<std::string>{"0-0-1-0-my-app@1"});  // the drop's note
 }
 
 class Trimming : public Archiving {
@@ -189,7 +190,7 @@ TEST_F(Archiving, AReleasedFileCountsNoLongerThoughItIsStillThere) {
   folder.is_read_only = true;
   EXPECT_FALSE(archive.Drop(now, {"my-app"}).ok());
   EXPECT_FALSE(archive.Has(file));
-  EXPECT_TRUE(archive.ListBeyond({}).empty());
+  EXPECT_EQ(archive.ListBeyond({}), std::vector{drop_note});
 }
 
 TEST_F(Archiving, AnotherMachinesFileIsNeedlessOnlyOnceBothDisksHaveItOrItIsReleased) {
@@ -212,7 +213,28 @@ TEST_F(Archiving, ADropSparesTheRunAtWorkAndOtherApplications) {
   Add(1, 0);
   const Archive::File at_work = Add(3, 0), others = Add(1, 0, "other");
   ASSERT_TRUE(archive.Drop(now, at_work.run).ok());
-  EXPECT_EQ(Files(), (std::vector{at_work, others}));
+  EXPECT_EQ(Files(), (std::vector{drop_note, at_work, others}));
+}
+
+TEST_F(Archiving, ADropOutlastsARestartAndAnyTime) {
+  const Archive::File dropped = Add(1, 0), unseen{99, dropped.run, 1, dropped.size};
+  ASSERT_TRUE(archive.Drop(now, {"my-app"}).ok());
+  Archive next(folder);
+  next.Open(now);
+  next.Expire(now + 1000h);
+  const ArchiveOfferReply reply = ReplyToOffer({{dropped, unseen}}, next, {});
+  EXPECT_EQ(reply.needless, std::vector{dropped});
+  EXPECT_EQ(reply.wanted, unseen);
+}
+
+TEST_F(Archiving, ADropReachesAMachineThatNeverHadItsFiles) {
+  const Archive::File dropped = Add(1, 0);
+  ASSERT_TRUE(archive.Drop(now, {"my-app"}).ok());
+  ArchiveFolder new_disk;
+  Archive mate(new_disk);
+  mate.Open(now);
+  for (const Archive::File& file : Files()) ASSERT_TRUE(mate.Add(now, file, {}).ok());
+  EXPECT_FALSE(mate.Lacks(dropped));
 }
 
 TEST_F(Archiving, FilesExpireThreeDaysAfterTheirRunWasAtWork) {

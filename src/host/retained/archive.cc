@@ -33,6 +33,10 @@ std::optional<Archive::File> ArchiveFileNamed(const std::string& name) {
   return is_one ? std::optional(file) : std::nullopt;
 }
 
+Archive::File DropNoteOf(const Archive::Release& release) {
+  return {.run = {fmt::format("{}@{}", release.run.application, release.run.number)}, .last_second = release.before};
+}
+
 Bytes WithParity(const Archive::File& file, ByteView contents) {
   Bytes stripe(contents.begin(), contents.end());
   if (!file.is_first()) spool::EndStripe(stripe, 0, file.serial);
@@ -85,6 +89,7 @@ bool Archive::Open(Instant now) {
     if (!file || !files_.insert(*file).second) continue;
     bytes_ += file->size;
     unchecked_.insert(*file);
+    NoteDrop(*file);
     runs_[file->run].heard_of = now;
   }
   const std::lock_guard lock(mutex_);
@@ -120,6 +125,7 @@ absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
   const std::lock_guard lock(mutex_);
   if (files_.insert(file).second) bytes_ += file.size;
   NoteChecked(file, /*is_damaged=*/!blocks.is_whole);
+  NoteDrop(file);
   runs_[file.run].heard_of = now;
   ++edition_;
   return absl::OkStatus();
@@ -174,6 +180,15 @@ void Archive::NoteChecked(const File& file, bool is_damaged) {
   if (edition_ != 0 && (was_last || has_changed)) ++edition_;
 }
 
+void Archive::NoteDrop(const File& file) {
+  const std::pair<std::string, std::string> name = absl::StrSplit(file.run.application, '@');
+  Run run{name.first};
+  if (!file.is_first() || !absl::SimpleAtoi(name.second, &run.number)) return;
+  Standing& standing = runs_[run];
+  standing.released_before = std::max(standing.released_before, file.last_second);
+  standing.is_dropped = true;
+}
+
 absl::Status Archive::Apply(Instant now, std::span<const Release> releases) {
   std::unique_lock lock(mutex_);
   std::vector<File> released;
@@ -201,20 +216,28 @@ absl::Status Archive::Remove(const File& file) {
   return error ? absl::UnavailableError(*error) : absl::OkStatus();
 }
 
-absl::Status Archive::ReleaseFiles(Instant now, const auto& is_meant) {
-  std::vector<Release> releases;
-  std::unique_lock lock(mutex_);
-  const auto release = [&](const File& file) {
-    if (is_meant(file.run)) releases.push_back({file.run, std::max(file.last_second, file.last_second + 1)});
+// As far as this machine knows their files.
+std::vector<Archive::Release> Archive::ReleasesOfWholeRuns(const auto& is_meant) const {
+  std::map<Run, uint32_t> ends;
+  const std::lock_guard lock(mutex_);
+  const auto note = [&](const File& file) {
+    if (!file.is_first() && is_meant(file.run))
+      ends[file.run] = std::max({ends[file.run], file.last_second, file.last_second + 1});
   };
-  std::ranges::for_each(files_, release);
-  std::ranges::for_each(expected_, release);
-  lock.unlock();
-  return Apply(now, releases);
+  std::ranges::for_each(files_, note);
+  std::ranges::for_each(expected_, note);
+  std::vector<Release> releases;
+  for (const auto& [run, end] : ends) releases.push_back({run, end});
+  return releases;
 }
 
+// The files go first, since the disk may be full.
 absl::Status Archive::Drop(Instant now, const Run& spared) {
-  return ReleaseFiles(now, [&](const Run& run) { return run.application == spared.application && run != spared; });
+  const std::vector<Release> releases =
+      ReleasesOfWholeRuns([&](const Run& run) { return run.application == spared.application && run != spared; });
+  absl::Status status = Apply(now, releases);
+  for (const Release& release : releases) status.Update(Add(now, DropNoteOf(release), {}));
+  return status;
 }
 
 // The room is short well before the files count as filling it, so a ring alone raises no alert.
@@ -246,10 +269,10 @@ absl::Status Archive::Trim(Instant now, size_t wal_room) {
 // A release is remembered for as long again, so that the mate does not bring those files back.
 void Archive::Expire(Instant now) {
   const auto is_old = [&](const Standing& run) { return now >= run.heard_of + mailbox::RetainedReads::kKeptFor; };
-  if (!ReleaseFiles(now, [&](const Run& run) { return is_old(runs_.at(run)); }).ok()) return;
+  if (!Apply(now, ReleasesOfWholeRuns([&](const Run& run) { return is_old(runs_.at(run)); })).ok()) return;
   const std::lock_guard lock(mutex_);
   std::erase_if(runs_, [&](const auto& run) {
-    return is_old(run.second) && std::ranges::count(files_, run.first, &File::run) == 0;
+    return is_old(run.second) && !run.second.is_dropped && std::ranges::count(files_, run.first, &File::run) == 0;
   });
 }
 

@@ -16,11 +16,14 @@ namespace hitless::host {
 // disk. For any thread. Only the calls that say so do not wait for the disk.
 //
 // Each file has blocks of one run, and never changes. It goes only when its run is *released* beyond its last second.
-// Releases only grow, so two machines agree by taking each other's files and releases in any order. They are not
+// Releases only grow, so two machines agree by taking each other's files and releases in any order. Most are not
 // stored, since to forget one only keeps a file for longer.
 //
 // An application's *first file* is empty, and is never released. Files are fetched from the newest to the oldest, so a
 // new disk that has it has had all the others too.
+//
+// The operator may have fed the reads that were dropped, and a machine may return with their files at any time. So a
+// drop is stored, as a *drop note*: the first file of the name APPLICATION@RUN, whose last second is the release's.
 //
 // A name proves no contents. A file that was found in the folder is *unchecked* until it has been read, and each
 // reading decides anew whether it is *damaged*. A damaged file stays, since the rest of it may be the last copy. An
@@ -106,13 +109,15 @@ class Archive {
   struct Standing {
     Instant heard_of;  // at work, or with a new file or release
     uint32_t released_before = 0;
+    bool is_dropped = false;                // Then its release is never forgotten.
     std::optional<mailbox::RingSize> ring;  // once a file of it has been read; version 2.0.1 states none
   };
 
   bool IsReleased(const File& file) const;
   void NoteRing(const File& file, const Blocks& blocks);
   void NoteChecked(const File& file, bool is_damaged);
-  absl::Status ReleaseFiles(Instant now, const auto& is_meant);
+  void NoteDrop(const File& file);  // if it is a drop note
+  std::vector<Release> ReleasesOfWholeRuns(const auto& is_meant) const;
 
   spool::Folder& folder_;
   mutable Mutex mutex_;  // for the rest

@@ -118,8 +118,11 @@ absl::Status Replace(spool::Folder& folder, spool::SpoolId id, const std::functi
   return written.ok() ? written : write();
 }
 
+bool LeavesEmptyCopy(const std::optional<Seals>& seals, const spool::Index& removed) {
+  return !seals && !removed.shows_loss() && !removed.is_leftover();
+}
+
 absl::Status WriteEmptyCopy(const host::Config& config, const spool::Index& removed) {
-  if (removed.shows_loss() || removed.is_leftover()) return absl::OkStatus();
   const auto [id, file] = spool::EmptyCopyOf(removed);
   return host::ReplaceFile(host::SpoolPath(config.state_dir) / spool::FileName(id),
                            std::string(file.begin(), file.end()));
@@ -150,6 +153,15 @@ std::string WhatIsLeft(const Pair& pair, const Seals& seals, const spool::Index&
   return "No application will get what it held.";
 }
 
+// After a removal that no primary has been told of.
+std::string WhatMayBeLeft(const std::optional<Seals>& seals, const spool::Index& removed, bool is_single) {
+  if (LeavesEmptyCopy(seals, removed) && removed.is_whole()) {
+    return "An empty spool takes its place, so the gateway may also remove any older copy unread, on any machine. Only "
+           "a later copy is sure to stay.";
+  }
+  return is_single ? "Any other spool of its lineage stays." : "Any copy that another machine has of it stays.";
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> RemoveSpools(const host::Config& config, spool::Folder& folder,
@@ -163,7 +175,7 @@ absl::StatusOr<std::vector<std::string>> RemoveSpools(const host::Config& config
   const bool is_single = config.node.pair.single;
   for (const spool::Index& each : spools) {
     const absl::Status removed = Replace(folder, each.label.id, [&] {
-      absl::Status status = seals->has_value() ? absl::OkStatus() : WriteEmptyCopy(config, each);
+      absl::Status status = LeavesEmptyCopy(*seals, each) ? WriteEmptyCopy(config, each) : absl::OkStatus();
       const auto error = is_for_pair || is_single ? folder.Append(MarkerOf(each, is_single), 0, {}) : std::nullopt;
       if (error) status.Update(absl::UnavailableError(*error));
       return status;
@@ -174,9 +186,7 @@ absl::StatusOr<std::vector<std::string>> RemoveSpools(const host::Config& config
     return settled;
   std::vector<std::string> outcomes;
   for (const spool::Index& each : spools) {
-    const std::string left = is_for_pair ? WhatIsLeft(pair, **seals, each)
-                             : is_single ? "Any other spool of its lineage stays."
-                                         : "Any copy that another machine has of it stays.";
+    const std::string left = is_for_pair ? WhatIsLeft(pair, **seals, each) : WhatMayBeLeft(*seals, each, is_single);
     outcomes.push_back(fmt::format("Removed spool {}. {}", spool::ToString(each.label.id), left));
   }
   return outcomes;

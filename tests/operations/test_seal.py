@@ -97,6 +97,15 @@ def test_it_cannot_be_removed_while_it_waits(make_site: Callable[..., Site]) -> 
     assert "Removed spool" in operator.run("spool", "remove", "--id", waiting, node="b")
 
 
+def test_a_removal_without_a_primary_does_not_promise_the_older_copy(make_site: Callable[..., Site]) -> None:
+    operator = _leave_the_latest_copy_on_a(make_site(settings=SOON))
+    [waiting] = eventually(
+        lambda: [each["id"] for each in operator.site.b.ask("spool list") if each["state"] == "on-disk"]
+    )
+    operator.site.b.kill()
+    assert "remove any older copy unread" in operator.run("spool", "remove", "--id", waiting, node="b")
+
+
 def test_a_marked_message_is_flagged_when_it_is_fed_back(make_site: Callable[..., Site]) -> None:
     site = make_site()
     operator = Operator(site)

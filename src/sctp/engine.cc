@@ -86,8 +86,11 @@ void Engine::Send(std::unique_ptr<Sends> sends) { parts_->association_table.Send
 Answer Engine::Take(const std::string& application, const Order& order) {
   HITLESS_ASSERT(order.IsValid());
   Settle();
-  parts_->abort_sweep.MakeWayFor(order);
-  return parts_->orders.Take(application, order);
+  parts_->abort_sweep.MakeRoomFor(application, order);
+  Answer answer = parts_->orders.Take(application, order);
+  while (answer == Answer::kInUse && parts_->abort_sweep.FreePortsFor(order))
+    answer = parts_->orders.Take(application, order);
+  return answer;
 }
 
 void Engine::SkipIdsTo(AssociationId next) {

@@ -85,6 +85,44 @@ TEST_P(Ordering, ConnectComesUpWithItsContextAndIsNotRepeated) {
   EXPECT_TRUE(inbox().answers.empty());
 }
 
+// More associations are aborted at once than WorkPace allows to end.
+class ConnectBehindAborts : public Ordering {
+ protected:
+  static constexpr uint16_t kCount = 100;
+
+  ConnectBehindAborts() { gateway.format_level = FormatLevel::k3_1; }
+
+  void ExpectThatAllCanBeDialledAnew(uint16_t first_port, uint16_t local_port = 0) {
+    Place({.kind = kListen, .local_port = 3000});
+    for (peer.port = 6000; peer.port < 6000 + kCount; ++peer.port) peer.Connect();
+    ASSERT_EQ(inbox().ups.size(), kCount);
+    for (const AssociationInfo& up : inbox().ups) gateway.engine().Abort(up.id);
+    ASSERT_FALSE(gateway.store().to_abort().empty());
+    for (uint16_t port = first_port; port < first_port + kCount; ++port)
+      ASSERT_EQ(gateway.engine().Take("program", {kConnect, 7, local_port, {kPeer}, port}), Answer::kDone) << port;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, ConnectBehindAborts, ::testing::Values(false), NameOfRun);
+
+TEST_P(ConnectBehindAborts, FindsThePeersRoomFree) {
+  gateway.config.peer_limits.max_associations = kCount;
+  ExpectThatAllCanBeDialledAnew(7000);
+  EXPECT_EQ(gateway.store().accounts().Find(kPeer)->counters.refused_handshakes, 0u);
+}
+
+TEST_P(ConnectBehindAborts, FindsThePairsRoomFree) {
+  gateway.config.max_associations = kCount;
+  gateway.config.peer_limits.max_associations = 2 * kCount;
+  ExpectThatAllCanBeDialledAnew(7000);
+}
+
+TEST_P(ConnectBehindAborts, FindsItsPortsFree) { ExpectThatAllCanBeDialledAnew(6000, /*local_port=*/3000); }
+
+TEST_P(ConnectBehindAborts, FindsThePermitsOnlyPortFree) {
+  gateway.config.permits.front().last_port = 3000;
+  ExpectThatAllCanBeDialledAnew(6000);
+}
+
 TEST_P(Ordering, ConnectThatFailsSaysWhy) {
   Place(ToPeer(kConnect, 1));
   Place(ToPeer(kConnect, 2));

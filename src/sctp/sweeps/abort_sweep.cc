@@ -1,5 +1,7 @@
 #include "sctp/sweeps/abort_sweep.h"
 
+#include "sctp/handshake/admission.h"
+
 namespace hitless::sctp {
 
 void AbortSweep::Abort(const Tcb& tcb) {
@@ -10,14 +12,35 @@ void AbortSweep::Abort(const Tcb& tcb) {
   context_.recorder.Record(AbortOrdered{tcb.id});
 }
 
-void AbortSweep::MakeWayFor(const Order& order) {
-  if (order.kind != Order::Kind::kConnect) return;
-  for (const IpAddress& address : order.addresses) {
-    for (const Transport transport : {Transport::kUdp, Transport::kIp}) {
-      const Tcb* const tcb = context_.store.table().FindByEndpoint({address, order.port, order.local_port, transport});
-      if (tcb != nullptr && context_.store.to_abort().contains(tcb->id)) Close(*tcb);
-    }
+void AbortSweep::MakeRoomFor(const std::string& application, const Order& order) {
+  if (order.kind != Order::Kind::kConnect || context_.store.to_abort().empty()) return;
+  const IpAddress& address = order.addresses.front();
+  const bool is_peer_full = IsPeerFull(context_, address, context_.config.pools.contains(application));
+  if (!is_peer_full && context_.store.table().size() < context_.config.max_associations) return;
+  // Another peer's end helps too, unless this peer has a limit of its own.
+  const PeerAccount* const account = AccountOf(context_, address);
+  if (is_peer_full && CloseFirst([&](const Tcb& tcb) { return tcb.account.account.get() == account; })) return;
+  CloseFirst([](const Tcb&) { return true; });
+}
+
+bool AbortSweep::FreePortsFor(const Order& order) {
+  const auto is_in_the_way = [&](const Tcb& tcb) {
+    const auto has = [&](const IpAddress& address) { return tcb.addresses.IndexOf(address).has_value(); };
+    return tcb.identity.peer_port == order.port &&
+           (order.local_port == 0 || tcb.identity.local_port == order.local_port) &&
+           std::ranges::any_of(order.addresses, has);
+  };
+  return order.kind == Order::Kind::kConnect && CloseFirst(is_in_the_way);
+}
+
+bool AbortSweep::CloseFirst(absl::FunctionRef<bool(const Tcb&)> is_in_the_way) {
+  for (const AssociationId id : context_.store.to_abort()) {
+    const Tcb& tcb = *context_.store.table().Find(id);
+    if (!is_in_the_way(tcb)) continue;
+    Close(tcb);
+    return true;
   }
+  return false;
 }
 
 Instant AbortSweep::Step() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "sctp/context/work_pace.h"
 #include "sctp/shards/association_table.h"
 
@@ -13,12 +15,14 @@ class AbortSweep {
       : context_(context), association_table_(association_table) {}
 
   void Abort(const Tcb& tcb);
-  // The order must find its ports free, if their association has been aborted before it.
-  void MakeWayFor(const Order& order);
+  // A Connect must find free what the aborts before it have given up. Each of these ends one association at most.
+  void MakeRoomFor(const std::string& application, const Order& order);
+  bool FreePortsFor(const Order& order);  // Returns whether it has.
   // Returns when to be called again.
   Instant Step();
 
  private:
+  bool CloseFirst(absl::FunctionRef<bool(const Tcb&)> is_in_the_way);  // of those that wait
   void Close(const Tcb& tcb);
 
   Context& context_;

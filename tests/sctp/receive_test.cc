@@ -324,9 +324,10 @@ TEST_P(Receive, EndlessFragmentsAbort) {
   peer.Send(peer.Data(1, "x", {.ending = false}));
   MaybeHandOver();
   for (uint32_t number = 2; number < 10'000 && inbox().downs.empty(); ++number) {
+    const size_t held = gateway.store().held_bytes();
     peer.Post(peer.Data(number, std::string(1400, 'x'), {.beginning = false, .ending = false}));
     ASSERT_LT(gateway.store().inbound_bytes(), 7 * kMiB);
-    if (gateway.counters.refused_chunks > 0) --number, gateway.counters.refused_chunks = 0;
+    if (gateway.store().held_bytes() == held) --number;  // It was refused. A shard's counters would tell that late.
   }
   EXPECT_TRUE(EndedBy(CloseReason::kProtocolViolation));
 }

@@ -240,9 +240,17 @@ TEST_F(Takeover, SendThatNeverLeftGoesBeforeAllAssociationsWithLaterTraffic) {
   Send(2);
   peer.window = window;
   for (peer.port = 2; peer.port <= 1000; ++peer.port) Connect();
+  const std::vector<AssociationInfo> ups = inbox().ups;
   TakeOver({.addresses_move = true});
-  ASSERT_FALSE(gateway.sent.empty());
-  EXPECT_EQ(wire::Packet::Parse(gateway.sent[0].bytes)->header.destination_port, 1);
+  // Each shard's packets leave in an order of their own.
+  const auto shard_of = [&](uint16_t port) {
+    return gateway.store().table().ShardOf(ups.at(port - 1).id, Gateway::DefaultShards());
+  };
+  const auto port_of = [](const SentPacket& sent) { return wire::CommonHeader::Read(sent.bytes).destination_port; };
+  const auto first =
+      std::ranges::find(gateway.sent, shard_of(1), [&](const SentPacket& sent) { return shard_of(port_of(sent)); });
+  ASSERT_NE(first, gateway.sent.end());
+  EXPECT_EQ(port_of(*first), 1);
 }
 
 TEST_F(Takeover, SuccessorSkipsSlowStartUnlessALongQueueWasWaiting) {

@@ -114,6 +114,9 @@ class Core {
   Inbox inbox_;
   EarlierSends earlier_{inbox_};
   Silences silences_;
+  // Only those in which no primary was heard. A spool's reader waits longer than that, and to decide on many last
+  // copies may itself take as long as a successor waits.
+  Silences long_silences_;
   Outage outage_;
   std::vector<Link> links_;
   std::vector<TableLoad> tables_ahead_;  // for each link, in its present term
@@ -122,7 +125,7 @@ class Core {
   std::deque<Lineage> ended_;                   // the latest that this instance has left for good
   std::deque<frame::LineageVoucher> vouchers_;  // of the latest that it has moved to
   std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
-  LastCopies last_copies_{inbox_, silences_, losses_};
+  LastCopies last_copies_{inbox_, long_silences_, losses_};
   SpoolReader spools_{inbox_, losses_, last_copies_};
   AsideRequests aside_;
   ParkedCopies parked_{last_copies_, aside_};

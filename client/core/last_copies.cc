@@ -46,11 +46,11 @@ void LastCopies::ForEachHeld(Visitor visit) const {
   for (const auto& [lineage, notice] : inbox_.in_doubt()) visit(lineage, notice.event, AssociationsOf(lineage));
 }
 
-LastCopies::Edition LastCopies::edition() const {
+size_t LastCopies::held() const {
   size_t held = inbox_.in_doubt().size();
   for (const Batch& batch : batches_) held += batch.entries.size();
   for (const Spool& spool : spools_) held += spool.entries.size();
-  return {batches_added_, held};
+  return held;
 }
 
 void LastCopies::Hold(Batch batch) {

@@ -26,13 +26,6 @@ class LastCopies {
     bool was_announced = false;  // of a spool
   };
   using Spool = Batch;  // It has only messages.
-  // It differs whenever ForEachHeld would.
-  struct Edition {
-    uint64_t batches_added = 0;
-    size_t held = 0;
-
-    friend bool operator==(const Edition&, const Edition&) = default;
-  };
   using Visitor = absl::FunctionRef<void(const Lineage&, const Event&, const Introductions::All&)>;
 
   LastCopies(Inbox& inbox, const Silences& silences, std::deque<LostOwnership>& losses)
@@ -56,7 +49,8 @@ class LastCopies {
   std::deque<Spool>& spools() { return spools_; }
   // Visits all that has left its place, and that the application has neither taken nor released.
   void ForEachHeld(Visitor visit) const;
-  Edition edition() const;
+  size_t held() const;  // how many those are
+  uint64_t batches_added() const { return batches_added_; }
   std::deque<mailbox::SpoolBlock> BlocksOf(const Spool& spool) const;
 
  private:

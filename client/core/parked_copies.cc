@@ -1,5 +1,7 @@
 #include "core/parked_copies.h"
 
+#include "mailbox/aside_queue.h"
+
 namespace hitless::client {
 namespace {
 
@@ -36,10 +38,13 @@ AsideItem ToAsideItem(std::string name, const Event& event, const Introductions:
 void ParkedCopies::Flush(const Lineage& present, std::span<const Link> links) {
   if (std::exchange(lineage_, present) != present) {
     parked_.clear();
-    followed_ = {};
+    batches_followed_ = held_ = 0;
   }
-  const LastCopies::Edition edition = last_copies_.edition();
-  if (followed_ == edition) return;
+  // A pass takes long, so what has gone is withdrawn only once that is half of all.
+  const size_t held = last_copies_.held();
+  const bool is_due = last_copies_.batches_added() != batches_followed_ || (held_ > 0 && held <= held_ / 2);
+  const auto serves = [&](const Link& link) { return link.Serves(present); };
+  if (!is_due || std::ranges::none_of(links, serves)) return;
 
   mailbox::AsideChange change{.are_parked = true};
   size_t bytes = 0;
@@ -50,8 +55,10 @@ void ParkedCopies::Flush(const Lineage& present, std::span<const Link> links) {
     is_sent = Send(change, links);
     bytes = 0;
   };
+  size_t seen = 0;
   absl::btree_set<std::string> gone = parked_;
   last_copies_.ForEachHeld([&](const Lineage& lineage, const Event& event, const Introductions::All& associations) {
+    if (++seen > mailbox::AsideQueue::kMostItems) return;
     std::string name = ParkedName(lineage, event);
     if (gone.erase(name) > 0 || !is_sent) return;
     bytes += change.added.emplace_back(ToAsideItem(std::move(name), event, associations)).payload.size();
@@ -61,7 +68,9 @@ void ParkedCopies::Flush(const Lineage& present, std::span<const Link> links) {
     change.withdrawn.push_back(*name);
     send_if_full();
   }
-  if (is_sent && Send(change, links)) followed_ = edition;
+  if (!is_sent || !Send(change, links)) return;
+  batches_followed_ = last_copies_.batches_added();
+  held_ = held;
 }
 
 bool ParkedCopies::Send(mailbox::AsideChange& change, std::span<const Link> links) {

@@ -10,7 +10,8 @@ namespace hitless::client {
 // Keeps the pair supplied with what LastCopies holds back, so that none of it lives only in this process.
 //
 // Each message and notice is parked among the set-aside messages of the present lineage, and withdrawn once the
-// application has it or it is left to a spool. If this instance goes first, the operator finds it there.
+// application has it or it is left to a spool. If this instance goes first, the operator finds it there, as
+// far as that list has had room.
 class ParkedCopies {
  public:
   ParkedCopies(const LastCopies& last_copies, AsideRequests& aside) : last_copies_(last_copies), aside_(aside) {}
@@ -25,7 +26,8 @@ class ParkedCopies {
   AsideRequests& aside_;
   Lineage lineage_;                      // in which these are parked
   absl::btree_set<std::string> parked_;  // by name
-  LastCopies::Edition followed_;
+  uint64_t batches_followed_ = 0;        // These two are as of the last pass.
+  size_t held_ = 0;
 };
 
 }  // namespace hitless::client

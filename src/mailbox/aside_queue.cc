@@ -81,6 +81,7 @@ bool AsideQueue::IsNamesake(const AsideItem& item) const {
 
 // The cursor passes each at once, so that any one can be removed by itself.
 bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by) {
+  bool has_all = true;
   for (const AsideItem& item : items) {
     if (IsNamesake(item) && parked_by == InstanceId{}) {
       AsideItem renamed = item;
@@ -101,6 +102,9 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
       Remove({&item.name, 1}, *PermitRemoval(proof::SuccessorInTurn{.is_taken = true}));
     } else if (!RoomLeft(most_bytes).Take(item)) {
       return false;
+    } else if (parked_by != InstanceId{} && item.payload.size() > most_bytes) {
+      has_all = false;  // It could fill all the memory, and so keep the peers out. Its instance still has it.
+      continue;
     }
     if (!mailbox) service_.recorder.Record(Regrouped{mailbox_});  // It makes the mailbox, with no owner.
     Bytes encoded;
@@ -111,7 +115,7 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
     Commit(mailbox_, number, {.set_aside = {number}});
     Enter(number, send);
   }
-  return true;
+  return has_all;
 }
 
 void AsideQueue::Remove(std::span<const std::string> names, Permit) {

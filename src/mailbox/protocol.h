@@ -362,6 +362,8 @@ struct Role {
   bool lacks_lease = false;  // It serves, but its mate may have taken over, and given the mailbox to a twin.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
+  // Of a node that has served that lineage until now: whether its mate may be serving it.
+  bool MayHaveSuccessor(const Lineage& served) const { return serving ? lacks_lease : stepped_aside_from != served; }
   static void Fields(auto& self, auto&& visit) {
     std::array<uint8_t, 9> constant{1};  // These two say nothing, but version 2.0.1 expects them.
     std::array<uint8_t, 5> second_constant{1};

@@ -102,6 +102,17 @@ TEST_F(SettingAside, AParkedMessageCountsOnceItsOwnerIsReplaced) {
   EXPECT_THAT(Listed(a()), ElementsAre("held"));
 }
 
+TEST_F(SettingAside, AMessageThatIsLargerThanAllTheRoomIsNotParkedAndTheOthersAre) {
+  Application& owner = StartOwner();
+  a().config.receive_memory = 8 * kKiB;
+  const uint64_t number = Ask(owner, {{{.name = "large", .payload = Bytes(9 * kKiB)}, Named("small")}, true});
+  Run();
+  EXPECT_EQ(owner.core.SetAsideOutcome(number), client::Status::kQueueFull);
+  Kill(owner);
+  StartOwner();
+  EXPECT_THAT(Listed(a()), ElementsAre("small"));
+}
+
 TEST_F(SettingAside, AnInstanceIsToldWhenThereIsNoRoom) {
   Application& owner = StartOwner();
   a().config.receive_memory = 8;

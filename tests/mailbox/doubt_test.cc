@@ -67,6 +67,13 @@ TEST_F(SilentOwner, GetsNothingWhileThePrimaryThatItHearsHasNoLease) {
   EXPECT_THAT(owner.Drain(), ElementsAre("one"));
 }
 
+TEST_F(SilentOwner, GetsNothingOnceItsPrimaryHasYieldedToAMateThatItCannotReach) {
+  machines[1].silent = true;
+  a().Withdraw(now);
+  Run(2ms);
+  EXPECT_THAT(owner.Drain(), IsEmpty());
+}
+
 TEST_F(SilentOwner, GetsItsMessagesUnflaggedOnceThePrimaryHasConfirmedIt) {
   owner.silent = true;
   Run(1s);

@@ -117,6 +117,15 @@ TEST_F(HeldForTheSeal, IsWithdrawnOnceTheApplicationOrTheSpoolHasIt) {
   EXPECT_THAT(SetAside(), IsEmpty());
 }
 
+TEST_F(HeldForTheSeal, IsNotDecidedAgainAfterAPauseThatNoReaderWouldNotice) {
+  Reboot(0);
+  Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/false); });
+  application->silent = true;
+  Run(40ms);
+  application->core.WatchSilence(now);
+  EXPECT_THAT(application->Drain(), Contains(HasSubstr("accepted")));
+}
+
 TEST_F(Spools, ReleaseIsAnsweredThoughItsOwnerIsReplacedAsStuckMeanwhile) {
   const Bytes wal = Strand({"one", "two"});
   Lose();

@@ -17,6 +17,6 @@
 
 **Result.** 397 of 400 seeds pass, and the worst stall is 1.0 s. The other three had shadowing, where a primary that misses only some peers never gives way, and such a peer has no other address to turn to. The standby now sends to those peers from the floating address. After that, 260 of 260 seeds with varied settings passed.
 
-**Cost.** Heavy loss on the peers' own ways moves the address for about 0.2 s, after pauses that double from 0.5 s to 2 min. Light loss on the holder's port still goes unseen.
+**Cost.** Heavy loss on the peers' own ways moves the address for about 0.2 s, twice in three minutes: see [the count of moves](bug-trials-move-an-address-too-often.md). Light loss on the holder's port still goes unseen.
 
 **Tests.** `HolderOfFloatingAddress.*`, and `sim.takes_a_floating_address_from_a_bad_port`, which was a known bug's. `sim.serves_a_floating_address_that_a_shadowing_primary_misses` has the case with shadowing.

@@ -8,6 +8,7 @@ namespace {
 
 // A trial moves the address twice, and an EVPN fabric takes five moves in three minutes for a duplicate (RFC 7432).
 constexpr Duration kBetweenAdoptionTrials = 10min;
+constexpr Duration kFabricCountsMovesFor = 3min;
 constexpr Duration kAdoptionProofLasts = kBetweenAdoptionTrials + 30s;
 constexpr Duration kBetweenWayInTrials = 2min;
 constexpr Duration kWayInProofLasts = kBetweenWayInTrials + 3s;
@@ -43,7 +44,7 @@ bool AdoptionCheck::HasTrials() const {
 }
 
 bool AdoptionCheck::IsProven() const {
-  return evidence_ == Evidence::kSound && !has_new_service_ && proven_at_ >= requested_at_ &&
+  return evidence_ == Evidence::kSound && proven_at_ >= requested_at_ &&
          context_.watch.AwakeSince(proven_at_) <= kAdoptionProofLasts;
 }
 
@@ -80,7 +81,8 @@ void AdoptionCheck::Look(bool may_try) {
       has_new_way |= is_testable && !way.is_tried_from_mates_address;
     }
   }
-  const bool is_due = !IsProven() || now >= proven_at_ + kBetweenAdoptionTrials;
+  const bool may_move_again = now >= ended_at_.front() + kFabricCountsMovesFor;
+  const bool is_due = !IsProven() || (has_new_service_ && may_move_again) || now >= proven_at_ + kBetweenAdoptionTrials;
   state_ = is_due && can_try && now >= next_trial_at_ ? State::kAsking : State::kIdle;
   if (!is_due && has_new_way) Begin(State::kDryRun);
 }
@@ -174,6 +176,8 @@ void AdoptionCheck::End(Evidence found) {
   next_trial_at_ = now + pause_;
   evidence_ = has_passed ? Evidence::kSound : std::max(evidence_, found);
   if (has_passed) proven_at_ = now;
+  std::shift_left(ended_at_.begin(), ended_at_.end(), 1);
+  ended_at_.back() = now;
   looked_at_ = kLongAgoAwake;
   owes_trial_ = false;
   state_ = State::kIdle;
@@ -195,7 +199,10 @@ pair::Finding AdoptionCheck::finding() const {
   // A command that has asked for a trial waits while this is a flaw. Otherwise it must not bar planned work.
   const bool is_awaited = HasTrials() && owes_trial_ && context_.watch.AwakeSince(requested_at_) < kPromisedStall;
   if (evidence_ == Evidence::kFailed) return {kFailed, age, kAdoptionProofLasts};
-  return {IsProven() ? kPassed : is_awaited ? kUntested : kNothingToTest, age, kAdoptionProofLasts};
+  return {IsProven() && !has_new_service_ ? kPassed
+          : is_awaited                    ? kUntested
+                                          : kNothingToTest,
+          age, kAdoptionProofLasts};
 }
 
 void WayInCheck::Step(bool may_try, Duration round_trip) {

@@ -21,10 +21,10 @@ inline bool MayBorrowAddress(const Context& context) {
 // straight here. A probe that goes unanswered is repeated beside one from its own address. So a peer that has just gone
 // counts against nothing.
 //
-// A trial moves live traffic, so it is made rarely, and when a service has its first association. A peer that comes in
-// between gets a *dry run*: the same probes with nothing moved, whose answers the mate passes on. That tests only the
-// way out, so its failure calls for a trial.
-// The peers that take only one of the addresses are left to WayInCheck.
+// A trial moves live traffic, so it is made rarely, and for new services three times in three minutes. A peer that
+// comes in between gets a *dry run*: the same probes with nothing moved, whose answers the mate passes on. That tests
+// only the way out, so its failure calls for a trial. The peers that take only one of the addresses are left to
+// WayInCheck.
 class AdoptionCheck {
  public:
   AdoptionCheck(const Context& context, sctp::Prober& prober)
@@ -50,7 +50,7 @@ class AdoptionCheck {
   };
 
   bool HasTrials() const;
-  bool IsProven() const;
+  bool IsProven() const;  // for the services that have been tried
   void Look(bool may_try);
   void Begin(State state);
   void Continue(const sctp::Store& store, Duration round_trip);
@@ -78,6 +78,7 @@ class AdoptionCheck {
   AwakeTime proven_at_ = kLongAgoAwake;
   AwakeTime requested_at_ = kLongAgoAwake;
   bool owes_trial_ = false;  // None has run to its end since the request.
+  std::array<AwakeTime, 3> ended_at_{kLongAgoAwake, kLongAgoAwake, kLongAgoAwake};  // the last trials, in order
   AwakeTime next_trial_at_ = kLongAgoAwake;
   Duration pause_{};  // before that
 };

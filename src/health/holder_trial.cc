@@ -14,9 +14,10 @@ constexpr Duration kTimeoutOfRun = 50ms;  // beyond two round trips
 constexpr uint32_t kLossesAfterRun = 3;
 constexpr Duration kLongestWatch = 2s;
 constexpr Duration kBlameIsToldFor = 200ms;
-// Loss on the peers' own ways calls for a trial again and again, and each moves the address twice.
+// Loss on the peers' own ways calls for a trial again and again. Each moves the address twice, and an EVPN fabric
+// counts the moves of three minutes. So a run that has blamed nobody is repeated once, and then only after that long.
 constexpr Duration kFirstPauseOfRuns = 500ms;
-constexpr Duration kLongestPauseOfRuns = 2min;
+constexpr Duration kLongestPauseOfRuns = 3min;
 
 }  // namespace
 
@@ -24,13 +25,13 @@ void HolderTrial::Step(const sctp::Store& store, bool may_try, Duration round_tr
   if (wants_loan() && !(may_try && MayBorrowAddress(context_))) return Enter(State::kIdle);
   switch (state_) {
     case State::kIdle:
-      if (stay() >= 2 * kLongestPauseOfRuns) pause_ = 0s;
+      if (stay() >= kLongestPauseOfRuns) pause_ = 0s;
       if (may_try && stay() >= pause_ && IsDue()) Enter(State::kAsking);
       return;
     case State::kAsking:
       if (!IsDue()) return Enter(State::kIdle);
       if (!context_.steering.loan().draws()) return;
-      pause_ = std::clamp(2 * pause_, kFirstPauseOfRuns, kLongestPauseOfRuns);
+      pause_ = pause_ == 0s ? kFirstPauseOfRuns : kLongestPauseOfRuns;
       return Enter(State::kAwaitingAddress);
     case State::kAwaitingAddress:
     case State::kRunning:

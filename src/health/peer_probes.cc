@@ -131,7 +131,9 @@ void PeerProbes::Discover(const sctp::Store& store) {
     Meet(store, associations.At(next_place_++), (coins & 1) != 0);
   if (next_place_ < associations.size()) return;
   next_place_ = 0;
-  table_.has_others_than_backends = std::exchange(has_met_others_than_backends_, false);
+  // A mate of 3.0.0 counts a backend's answer like any other.
+  table_.has_others_than_backends =
+      std::exchange(has_met_others_than_backends_, false) && context_.mate.format() != FormatLevel::k3_0;
   ++pass_;
 }
 

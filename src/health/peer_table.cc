@@ -194,7 +194,8 @@ void PeerTable::Judge(Peer& peer) {
   const bool shuns_us = peer.is_required && peer.Shuns(self_);
   survey_.is_shunned |= shuns_us;
   survey_.lags_behind_holder |= shuns_us && peer.any.rows[0].Doubts(self_, watch_.awake());
-  if (shuns_us && peer.any.rows[0].failures(Other(self_)) > kQuickRetries) {
+  // Each search for a lost peer moves the address, and where both machines lose much, a few failures are chance.
+  if (shuns_us && peer.any.rows[0].failures(Other(self_)) > (loss.is_wary() ? 3 : 1) * kQuickRetries) {
     survey_.lost_peer_answered_at = std::max(survey_.lost_peer_answered_at, peer.answered_at);
     survey_.awaits_second_trial |= HolderFailsOn(peer, loss) && !peer.any.rows[0].Blames(Other(self_), watch_.awake());
   }

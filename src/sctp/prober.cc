@@ -34,8 +34,12 @@ VerificationTag TagOfPortProbes(const Store& store, uint16_t port) {
 
 Service Service::Of(const Config& config, const Tcb& tcb) {
   const Identity& identity = tcb.identity;
-  const bool is_accepted = std::ranges::count(config.listeners, identity.local_port, &Listener::port) > 0;
-  Service service{is_accepted ? identity.local_port : identity.peer_port, identity.transport};
+  // Listeners come and go with applications and reloads, so they cannot show which end has listened.
+  const auto has_opened_it = [&](const Dial& dial) {
+    return dial.port == identity.peer_port && std::ranges::count(dial.addresses, NameOfPeer(tcb)) > 0;
+  };
+  const bool is_dialled = tcb.connect_context != 0 || std::ranges::any_of(config.dials, has_opened_it);
+  Service service{is_dialled ? identity.peer_port : identity.local_port, identity.transport};
   for (const Side side : kSides) {
     const auto is_of_side = [&](const IpAddress& ours) { return SideOf(config, ours) == side; };
     if (std::ranges::all_of(tcb.local_addresses, is_of_side)) service.floats_on = side;

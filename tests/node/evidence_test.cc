@@ -47,6 +47,18 @@ class EvidenceSite : public ProbedPair {
   }
 };
 
+// Of A's address.
+struct MoveCount {
+  explicit MoveCount(ProbedPair& site) {
+    site.on_tick = [this, &site, holder = Side::kA]() mutable {
+      const Side latest = site.pair.announced_by[Index(Side::kA)];
+      moves += std::exchange(holder, latest) != latest ? 1 : 0;
+    };
+  }
+
+  int moves = 0;
+};
+
 class SecondPort : public testing::TestWithParam<std::optional<Side>> {};
 INSTANTIATE_TEST_SUITE_P(FloatingOrNot, SecondPort, testing::Values(Side::kA, std::nullopt));
 
@@ -63,6 +75,28 @@ TEST_P(SecondPort, ThatTheStandbyDropsAtItsMatesAddressIsFound) {
     EXPECT_EQ(site.EverSays("protected", 8s), !is_dropped);
     EXPECT_EQ(site.verdict().Word(), is_dropped ? "unprotected" : "protected");
   }
+}
+
+TEST(ManyNewPorts, MoveAnAddressOnlyAsOftenAsAFabricAllows) {
+  ProbedPair site(0, /*adoption=*/true, std::nullopt, [](sctp::Config& config) {
+    for (uint16_t port = kSecondPort; port < kSecondPort + 6; ++port) {
+      config.listeners.push_back(config.listeners.front());
+      config.listeners.back().port = port;
+    }
+  });
+  site.follows_announcements = true;
+  MoveCount count(site);
+  site.AddPeerThatProbesBoth();
+  for (uint16_t port = kSecondPort; port < kSecondPort + 6; ++port) {
+    site.Run(4s);
+    site.pair.service_port = port;
+    site.AddAssociation(Side::kA);
+  }
+  site.Run(4s);
+  EXPECT_EQ(count.moves, 6);
+  EXPECT_EQ(site.verdict().Word(), "partly-protected");
+  for (const Side side : kSides) site.pair.AskForTrials(side);
+  EXPECT_TRUE(site.Ever([&] { return site.verdict().Word() == "protected"; }, 2s));
 }
 
 TEST(PeerOnTwoFloatingAddresses, IsProtectedAndItsPrimaryGivesWayAtACut) {
@@ -152,7 +186,9 @@ TEST_F(HolderOfFloatingAddress, DoesNotGetItBackAfterGivingWayForDeafness) {
 
 TEST_F(HolderOfFloatingAddress, KeepsItsRoleIfThePeersOwnWaysLoseHalf) {
   site_.is_answered = [&](const Probe&) { return random_() % 2 == 0; };
+  MoveCount count(site_);
   EXPECT_FALSE(site_.MovesRoleToB(20s));
+  EXPECT_LE(count.moves, 10);
 }
 
 }  // namespace

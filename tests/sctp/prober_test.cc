@@ -99,6 +99,14 @@ TEST_P(Probes, StatelessOneNeverHasThePortsOfAnAssociation) {
   }
 }
 
+TEST(ServiceOfAssociation, IsNamedByThePortThatListenedThoughNoListenerHasItNow) {
+  Tcb tcb{Image{}};
+  tcb.identity = {.local_port = 2905, .peer_port = 40001};
+  EXPECT_EQ(Service::Of(Config{}, tcb).port, 2905);
+  tcb.connect_context = 1;
+  EXPECT_EQ(Service::Of(Config{}, tcb).port, 40001);
+}
+
 TEST_P(Probes, FullSizeOneIsAsLargeAsAnyPacketAndItsAnswerIsToldApart) {
   Connect();
   Ask();

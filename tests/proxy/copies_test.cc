@@ -79,6 +79,14 @@ class Copying : public Bridges {
   }
 };
 
+TEST_F(Copying, CopyIsHeldBeyondTheRingUntilTheWindowShowsItRead) {
+  const Association leg = OpenWithData().backend_leg();
+  Run(settings.retain_for + 30s);
+  ASSERT_EQ(readers.holds().size(), 1);
+  EXPECT_EQ(readers.holds()[0].reader, leg);
+  EXPECT_THAT(Lost(), IsEmpty());
+}
+
 TEST_F(Copying, ForcedDrainListsWhatTheBackendMayNotHaveRead) {
   const Association leg = OpenWithData().backend_leg();
   completes_closes = true;

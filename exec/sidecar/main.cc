@@ -220,6 +220,8 @@ class Supervisor : private OpenWork {
   // It is the end of a program, though its wrapper lives on. A twin may take over, or whatever that runs next.
   void NoteOrphans() {
     if (stopping_ || orphaned_ || !stack_->IsOrphaned()) return;
+    door_.HearAll();  // The process may have closed them by an exec before it ended.
+    if (orphaned_ || !stack_->IsOrphaned()) return;
     Log("The program's sockets have all gone with their processes. The associations wait for a successor.");
     orphaned_ = true;
     const bool is_alone = !program_.HasHelpers() && !threads_.HasLivingMember();

@@ -1,8 +1,12 @@
 """Every call that closes a socket's last descriptor ends its association, however soon the program then exits."""
 
+import os
+import signal
+
 import hitless
 import pytest
 from lab import TIMEOUT_S, eventually
+from test_limits import pause
 
 CLIENT = """
 import ctypes
@@ -38,6 +42,20 @@ def test_a_close_ends_the_association_and_sets_the_unread_message_aside(run, pee
     run_client(run, peer, port, CLOSES[how])
     assert aside.payloads("unread") == [b"unread"]
     eventually(lambda: peer.of(hitless.Down))
+
+
+def test_a_close_on_exec_counts_though_the_sidecar_hears_of_it_only_after_the_end(run, peer, port, aside):
+    peer.listen(port)
+    waits = 'signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); say_unfenced("offered")'
+    client = run(CLIENT % f"{waits}; signal.sigwait([signal.SIGUSR1]); {CLOSES['exec']}")
+    peer.await_messages(1)
+    peer.send(peer.accept(), b"unread")
+    client.await_saying("offered")
+    pause(client.pid)
+    os.kill(program := client.child(), signal.SIGUSR1)
+    eventually(lambda: ") Z " in open(f"/proc/{program}/stat").read())
+    client.send_signal(signal.SIGCONT)
+    assert (client.wait(TIMEOUT_S), aside.payloads("unread")) == (0, [b"unread"])
 
 
 @pytest.mark.parametrize("how", CLOSES)

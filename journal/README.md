@@ -32,6 +32,12 @@ Read these first. The lists below have the other entries, and mark those that a 
 | Changing the product | [format-level](format-level.md) | The log has one format level, which rises when an upgrade is complete. |
 | | [simulator](simulator.md) | The real nodes run on virtual time, so one seed replays a whole run. |
 
+## The designs of 3.1.0
+
+- [overtaking-in-one-pass](overtaking-in-one-pass.md): Deliveries overtake a flood in one pass.
+- [proxy-copies-by-leg](proxy-copies-by-leg.md): A proxy's copies go by leg, and by the backend's window.
+- [reset-as-a-barrier](reset-as-a-barrier.md): A Reset is a barrier, both ways, for the whole node.
+
 ## The designs of 3.0.0
 
 - [where-the-time-goes](where-the-time-goes.md): The limit at ten pairs' load, and the phases of a power cut.
@@ -130,7 +136,7 @@ These are in alphabetical order.
 - [exec-set-aside](exec-set-aside.md): Messages that can be neither given again nor dropped. **Partly replaced** by [pair-holds-set-aside](pair-holds-set-aside.md).
 - [exec-succession-at-scale](exec-succession-at-scale.md): A successor with 2,000 associations.
 - [exec-unanswered-reads](exec-unanswered-reads.md): A read is finished by its answer. **Replaced** by [exec-receipts](exec-receipts.md).
-- [fair-order](fair-order.md): Quiet peers overtake a flood.
+- [fair-order](fair-order.md): Quiet peers overtake a flood. **Replaced** by [overtaking-in-one-pass](overtaking-in-one-pass.md).
 - [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
 - [fewer-lines](fewer-lines.md): The search for code that can go, which found little; and `make check`.
@@ -243,22 +249,33 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalls the peers.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
+- [exec-erlang-never-rests](bug-exec-erlang-never-rests.md): An Erlang program never rests.
+- [exec-full-peer-stops-receipts](bug-exec-full-peer-stops-receipts.md): One peer that does not read stops all receipts of `rest`.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 
 ### Partly mended
 
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
+- [answer-to-a-predecessors-request](bug-answer-to-a-predecessors-request.md): A Diameter request got the answer to another subscriber's.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
 - [audit-aborts-a-sound-primary](bug-audit-aborts-a-sound-primary.md): The audit aborted a primary, and a last machine never started.
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
+- [blame-outlasts-the-repair](bug-blame-outlasts-the-repair.md): A mended port stayed blamed for one more hold-down.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [commands-that-a-disk-missed](bug-commands-that-a-disk-missed.md): A machine whose disk had missed a block, or was new, went on without the command.
+- [committed-again-after-two-filling-wals](bug-committed-again-after-two-filling-wals.md): Committed messages came again after two filling WALs.
 - [damage-told-in-vain](bug-damage-told-in-vain.md): A spool said `damaged` though nothing was lost.
+- [dead-programs-kernel-acknowledges](bug-dead-programs-kernel-acknowledges.md): A killed program's kernel went on acknowledging, and those copies expired.
+- [exec-done-messages-are-set-aside](bug-exec-done-messages-are-set-aside.md): `hitless exec` set aside messages that were done.
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
+- [exec-export-without-a-successor](bug-exec-export-without-a-successor.md): With no successor yet, the export hid all that was in doubt.
+- [exec-go-readers](bug-exec-go-readers.md): Under `rest`, a Go program with several readers lost the messages in hand.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
+- [exec-sip-link-numbers](bug-exec-sip-link-numbers.md): Kamailio gave one client's responses to another.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside. **Replaced** by [exec-receipts](exec-receipts.md).
+- [exec-stp-false-contract](bug-exec-stp-false-contract.md): The packaged osmo-stp lost its queue at a planned restart.
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
@@ -270,7 +287,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
 - [inherited-backlog-is-not-timed](bug-inherited-backlog-is-not-timed.md): Each loss in an inherited backlog cost a whole timeout.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
+- [last-copies-die-with-the-process](bug-last-copies-die-with-the-process.md): What a library held back for the seal died with its process.
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
+- [late-radio-node-taken-for-deaf](bug-late-radio-node-taken-for-deaf.md): A radio node that was 3 s late had its void messages delivered.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [later-copy-follows-a-stale-primary](bug-later-copy-follows-a-stale-primary.md): A node gave up its later copy, and followed a stale primary.
 - [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
@@ -281,6 +300,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [missed-key-makes-a-second-primary](bug-missed-key-makes-a-second-primary.md): A machine that had missed a change of the key deposed the primary.
 - [namesake-takes-the-record](bug-namesake-takes-the-record.md): A second pair of the same name took a live pair's record.
 - [nat-passes-only-heartbeats](bug-nat-passes-only-heartbeats.md): A NAT's rejection of the second path ended associations.
+- [never-sent-is-not-forwarded](bug-never-sent-is-not-forwarded.md): Messages that were never sent were listed as in doubt, and twice.
 - [one-address-peer-gives-up](bug-one-address-peer-gives-up.md): A peer that takes one address gave up before that address moved.
 - [one-application-hides-another](bug-one-application-hides-another.md): One application hid another, and a "protected" pair stood still.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
@@ -292,8 +312,12 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [private-addresses](bug-private-addresses.md): We named private addresses to peers that could not use them.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
+- [registration-is-swallowed](bug-registration-is-swallowed.md): An ASP's successor was given the answer to another registration.
 - [reload-splits-the-pair](bug-reload-splits-the-pair.md): A reload split the pair while the mate could not be asked.
+- [removal-promises-the-other-copy](bug-removal-promises-the-other-copy.md): `spool remove` said that the other machine's copy stays, and it did not.
+- [renamed-nodes-never-serve](bug-renamed-nodes-never-serve.md): Renaming the nodes stopped the pair for good.
 - [renumbering-splits-the-segment](bug-renumbering-splits-the-segment.md): While the service addresses were changed, the machines missed each other.
+- [replaced-machine-keeps-its-retained-reads](bug-replaced-machine-keeps-its-retained-reads.md): An export omitted what a replaced machine had retained.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
@@ -304,88 +328,132 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [slow-core-stays-behind](bug-slow-core-stays-behind.md): One overloaded core stays behind the peers' timers.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [spare-deaf-after-an-older-arbiter](bug-spare-deaf-after-an-older-arbiter.md): A spare ignored every offer once the arbiter had gone back in time.
+- [stale-copy-is-sealed-without-the-spares](bug-stale-copy-is-sealed-without-the-spares.md): After a restore of etcd, a stale copy was sealed without the spares.
 - [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.
 - [steering-hook-is-trusted](bug-steering-hook-is-trusted.md): The pair took a steering hook's work for done.
 - [steering-keeps-a-back-off](bug-steering-keeps-a-back-off.md): Steering kept a peer's timeout doubled, up to 16 s.
+- [successor-forgets-a-refusal](bug-successor-forgets-a-refusal.md): A successor accepted an INIT that the pair had just refused.
 - [trial-omits-the-history](bug-trial-omits-the-history.md): The arbiter's trial did not try what a takeover writes.
+- [trial-strands-handshakes](bug-trial-strands-handshakes.md): A trial stranded handshakes behind a stateful firewall.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [two-primaries](bug-two-primaries.md): A cut-off primary went on beside its successor.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
 - [upgrade-sticks-on-a-spool](bug-upgrade-sticks-on-a-spool.md): The upgrade from 1.0.0 stuck half-way if a spool waited.
 - [values-that-widen-a-command](bug-values-that-widen-a-command.md): `mailbox drop --all=false` deleted everything.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
-- [exec-done-messages-are-set-aside](bug-exec-done-messages-are-set-aside.md): `hitless exec` set aside messages that were done.
 
 ### Mended
 
+- [A deaf standby that takes over can end an association](bug-deaf-standby-ends-a-call.md)
+- [A lone primary withholds its messages without end](bug-lone-primary-withholds.md)
+- [A peer times out after a power cut in a storm](bug-power-cut-in-a-storm.md)
+- [A rejection that waited in a cut link ends an association](bug-late-rejection.md)
+- [A sound pair is unprotected while its only peer keeps reconnecting](bug-sound-pair-unprotected.md)
+- [A spare waits without end for a side that is in use](bug-spare-waits-for-a-side.md)
+- [A standby that is cut off as it is admitted takes over with too little](bug-admitted-standby-lacks-facts.md)
+- [aborts-stop-the-loop](bug-aborts-stop-the-loop.md): Aborts of associations with full queues ended other peers' calls.
 - [absent-machine-is-forgotten](bug-absent-machine-is-forgotten.md): An absent machine's disk and spools were forgotten.
 - [anothers-association-said-ended](bug-anothers-association-said-ended.md): Another worker's live association was said to have ended.
+- [answer-overtakes-the-backlog](bug-answer-overtakes-the-backlog.md): The answer to an order overtook the backlog that `hitless exec` waits out by it.
 - [answers-that-leave-messages-out](bug-answers-that-leave-messages-out.md): `export` and `status` left messages out without a word.
+- [arbiter-from-a-service-address](bug-arbiter-from-a-service-address.md): Connections to etcd left from a service address.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
 - [arbiter-that-takes-no-writes](bug-arbiter-that-takes-no-writes.md): "Protected" while the arbiter took no writes.
 - [arp-dropped-under-an-alternative-name](bug-arp-dropped-under-an-alternative-name.md): No ARP replies on an interface that is given by an alternative name.
+- [backend-has-a-peers-limits](bug-backend-has-a-peers-limits.md): A backend was held to the limits of one peer.
+- [backend-is-known-by-its-name](bug-backend-is-known-by-its-name.md): A backend was known by its name.
+- [backends-hide-a-cut](bug-backends-hide-a-cut.md): A pool's backends hid that the primary was cut off from its peers.
 - [bad-sector-costs-its-batch](bug-bad-sector-costs-its-batch.md): A bad sector cost its whole batch, and passed for a torn write at the end.
+- [bad-sector-in-an-unused-file](bug-bad-sector-in-an-unused-file.md): A bad sector in an unused file of the WAL dropped every call.
 - [block-hits-a-bystander](bug-block-hits-a-bystander.md): A block aborted a peer that had merely listed the address.
 - [blocks-through-upgrades](bug-blocks-through-upgrades.md): An upgrade from 1.0.0 revived a lifted block, or lost a stored one.
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
+- [brief-outage-closes-peers](bug-brief-outage-closes-peers.md): A backend that was cut off for 5.5 s rejected its peers' replays.
+- [busy-machine-never-hands-in](bug-busy-machine-never-hands-in.md): A spool waited for a healthy machine that served another pair.
+- [busy-primary-sends-by-its-cut-port](bug-busy-primary-sends-by-its-cut-port.md): A busy primary sent through its own cut port.
+- [certificate-takes-a-pool](bug-certificate-takes-a-pool.md): A certificate that bore a pool's name was admitted to its mailbox.
 - [chance-in-tests](bug-chance-in-tests.md): Tests that failed by chance.
-- [checker-overlooks-narrow-disks](bug-checker-overlooks-narrow-disks.md): The simulator's checker overlooked disks that its own plan had made slow.
+- [check-straddles-a-restart](bug-check-straddles-a-restart.md): A check that straddled a restart had sound legs aborted.
 - [checker-misorders-workers](bug-checker-misorders-workers.md): The check of the promises reported false disorder among workers.
+- [checker-overlooks-narrow-disks](bug-checker-overlooks-narrow-disks.md): The simulator's checker overlooked disks that its own plan had made slow.
 - [checkpoint-before-its-up](bug-checkpoint-before-its-up.md): A checkpoint was hidden until its association's `Up` had been consumed.
 - [clean-gives-messages-to-another-pair](bug-clean-gives-messages-to-another-pair.md): A machine that changed pairs gave its former pair's messages to the new one.
 - [close-after-a-crash](bug-close-after-a-crash.md): A peer that closed just after a crash aborted, or got its messages a minute late.
+- [close-is-taken-for-a-death](bug-close-is-taken-for-a-death.md): A backend's close was always taken for its death.
 - [cold-start-in-a-former-store](bug-cold-start-in-a-former-store.md): A cold start in a former store ran beside a later lineage.
 - [cold-start-raises-no-alert](bug-cold-start-raises-no-alert.md): A cold start that ended every association raised no alert.
 - [command-aborts-at-a-closed-pipe](bug-command-aborts-at-a-closed-pipe.md): A command aborts when its reader has gone.
 - [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
+- [commands-answer-too-soon](bug-commands-answer-too-soon.md): `drain` refused, and `fleet reload` succeeded, a moment too soon.
 - [commands-destroy-a-spool](bug-commands-destroy-a-spool.md): Two commands could destroy the last copy of a spool.
+- [connect-behind-aborts](bug-connect-behind-aborts.md): A Connect was refused for room that earlier aborts had freed.
+- [connect-is-never-answered](bug-connect-is-never-answered.md): An order that was open at `Lost` had no answer.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
+- [cut-off-primary-wins-the-race](bug-cut-off-primary-wins-the-race.md): A primary that was cut off won the race for the record.
 - [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
 - [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): The simulator missed that damage had destroyed a message's last copy.
 - [damaged-wal-is-deleted](bug-damaged-wal-is-deleted.md): A WAL that could not be read to its end was deleted.
+- [dead-workers-keep-successors-out](bug-dead-workers-keep-successors-out.md): The connections of a vanished machine kept its successor's out.
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
 - [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
+- [diameter-identity-and-state](bug-diameter-identity-and-state.md): Another Diameter identity went unnoticed, and the Origin-State-Id told the wrong thing.
 - [directive-lost-at-an-admission](bug-directive-lost-at-an-admission.md): A directive that was called safe was lost at an admission.
 - [disk-error-takes-the-fragments](bug-disk-error-takes-the-fragments.md): A disk error at a spool's release deleted its fragments.
 - [disk-given-up](bug-disk-given-up.md): While the primary's disk was given up, the death of both machines lost all that was unread.
 - [displaced-machine-forgets-its-reloads](bug-displaced-machine-forgets-its-reloads.md): A machine that lost its side asked the arbiter of its first start.
+- [doubts-pass-for-finished](bug-doubts-pass-for-finished.md): A lineage's end turned a pool's messages in doubt into finished ones.
 - [drain-of-a-joining-node](bug-drain-of-a-joining-node.md): `drain` consented to the loss of a copy that a joining node had yet to spool.
 - [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
 - [drill-counts-sends-by-rank](bug-drill-counts-sends-by-rank.md): The drill counted each association's sends under another's number.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
+- [dropped-reads-return](bug-dropped-reads-return.md): Dropped reads came back with a replaced machine.
+- [earlier-proxy-releases-held-copies](bug-earlier-proxy-releases-held-copies.md): During a roll, the earlier release deleted a dead backend's copies.
 - [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
 - [earlier-standby-says-protected](bug-earlier-standby-says-protected.md): A node of the earlier version says "protected" while its mate says not.
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
+- [ended-overload-is-replayed](bug-ended-overload-is-replayed.md): A radio node's successor was replayed an overload that had ended.
 - [examples-and-ordinary-peers](bug-examples-and-ordinary-peers.md): The examples died of ordinary peers, or harmed them.
 - [exception-through-a-coroutine](bug-exception-through-a-coroutine.md): In Python, an exception that had passed a coroutine lost an untouched batch.
 - [exec-abort-behind-a-full-socket](bug-exec-abort-behind-a-full-socket.md): A program could not abort the peer that had filled its socket.
 - [exec-address-means-an-ended-association](bug-exec-address-means-an-ended-association.md): Under `hitless exec`, a successor's writes went to a peer's earlier association.
 - [exec-backlog-uses-up-the-claim](bug-exec-backlog-uses-up-the-claim.md): Under `hitless exec`, a large backlog had every association aborted.
 - [exec-calls-that-pass-by](bug-exec-calls-that-pass-by.md): Under `hitless exec`, a child with a clean environment read our header before each message.
+- [exec-cancelled-invite](bug-exec-cancelled-invite.md): A successor was given an INVITE that had been cancelled.
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
+- [exec-daemon-outlived](bug-exec-daemon-outlived.md): `hitless exec` missed a daemon's failure.
+- [exec-dead-helper](bug-exec-dead-helper.md): The death of a worker that never used a socket went unnoticed.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-diameter-neighbours](bug-exec-diameter-neighbours.md): A planned restart ended freeDiameterd's link to another freeDiameterd.
+- [exec-drawn-port](bug-exec-drawn-port.md): A port that was drawn by chance swapped two links.
 - [exec-drops-the-last-copy](bug-exec-drops-the-last-copy.md): When the pair lost its state, `hitless exec` threw away messages of which it had the last copy.
+- [exec-early-signal](bug-exec-early-signal.md): A signal early in a call did not interrupt it.
 - [exec-ended-association-in-the-way](bug-exec-ended-association-in-the-way.md): An association that had ended swallowed sends, or killed each successor.
 - [exec-error-erases-a-request](bug-exec-error-erases-a-request.md): An M3UA Error about another message kept an ASP Active out of the replay.
 - [exec-exception-destroys-the-backlog](bug-exec-exception-destroys-the-backlog.md): A close destroyed the unread messages, and an uncaught exception closed everything.
 - [exec-failed-replay](bug-exec-failed-replay.md): A replay that failed cost the association's messages.
+- [exec-failed-sends-vanish](bug-exec-failed-sends-vanish.md): Accepted sends vanished when no program read their notices.
 - [exec-false-end-of-file](bug-exec-false-end-of-file.md): A program that had lost its place was shown a clean end of a stream that it had not had whole.
 - [exec-false-random](bug-exec-false-random.md): The test of freeDiameterd changed the program.
 - [exec-false-rest](bug-exec-false-rest.md): A program that waited for its sidecar was taken for idle.
+- [exec-faults-and-poll-errors](bug-exec-faults-and-poll-errors.md): A bad buffer killed the program, and `poll` showed no error.
+- [exec-fed-send-vanishes](bug-exec-fed-send-vanishes.md): A send that was fed back vanished under `hitless exec`.
 - [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
 - [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
+- [exec-held-request](bug-exec-held-request.md): A held request was set aside though it could be given again.
 - [exec-inference-destroys](bug-exec-inference-destroys.md): A wrong guess about a finished message destroyed it, so the pair now retains each read.
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
 - [exec-killed-sidecar-leaves-things](bug-exec-killed-sidecar-leaves-things.md): A kill of `hitless exec` lost held lines, and left the program's children.
 - [exec-last-writes](bug-exec-last-writes.md): `hitless exec` dropped writes that `send` had accepted.
+- [exec-late-receipt](bug-exec-late-receipt.md): A late `hitless_done` finished a successor's message.
 - [exec-lingering-wrapper](bug-exec-lingering-wrapper.md): A wrapper that outlived its program cost the associations.
 - [exec-links-swapped](bug-exec-links-swapped.md): A successor was given its links to one peer swapped.
 - [exec-listed-address](bug-exec-listed-address.md): Under `hitless exec`, one peer's answers went to another that listed the same address.
+- [exec-listener-turns-writable](bug-exec-listener-turns-writable.md): osmo-stp spun on `accept` at the end of a restart.
 - [exec-message-kills-every-successor](bug-exec-message-kills-every-successor.md): One message killed every successor.
+- [exec-open-bugs-tried](exec-open-bugs-tried.md): What was tried for each open bug of `hitless exec`.
 - [exec-open-requests-uncounted](bug-exec-open-requests-uncounted.md): Under `hitless exec`, a Diameter relay that died lost more requests than were counted.
 - [exec-orphan](bug-exec-orphan.md): `hitless exec` killed a daemon when an orphan of it failed.
 - [exec-overload-aborts-associations](bug-exec-overload-aborts-associations.md): Under overload a successor aborted sound associations.
@@ -396,6 +464,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-recvmmsg-swallows-the-end](bug-exec-recvmmsg-swallows-the-end.md): Under `hitless exec`, `recvmmsg` swallowed the end of an aborted association.
 - [exec-rejoin-read-before-the-end](bug-exec-rejoin-read-before-the-end.md): A successor read a peer's new association before the end of its old one.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
+- [exec-replaced-twin-lives](bug-exec-replaced-twin-lives.md): `feed` did not wait for a replaced twin that lived on.
 - [exec-replay-changes-routes](bug-exec-replay-changes-routes.md): A replay gave osmo-stp other routes than it had had.
 - [exec-replay-kills-every-successor](bug-exec-replay-kills-every-successor.md): A replayed request killed every successor.
 - [exec-replay-renumbers-contexts](bug-exec-replay-renumbers-contexts.md): A planned restart of the guide's osmo-stp aborted its ASPs.
@@ -406,35 +475,47 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-restart-repeats-forwards](bug-exec-restart-repeats-forwards.md): A planned restart of a relay had requests served twice.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
 - [exec-retained-reads-are-evicted](bug-exec-retained-reads-are-evicted.md): Retained reads were evicted at the bound.
-- [exec-faults-and-poll-errors](bug-exec-faults-and-poll-errors.md): A bad buffer killed the program, and `poll` showed no error.
-- [exec-open-bugs-tried](exec-open-bugs-tried.md): What was tried for each open bug of `hitless exec`.
-- [retained-files-taken-on-trust](bug-retained-files-taken-on-trust.md): A damaged file of retained reads counted as a copy, and an export hid a gap.
-- [retained-reads-on-new-disks](bug-retained-reads-on-new-disks.md): Retained reads were lost when both machines got new disks in turn.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.
+- [exec-small-send-buffer](bug-exec-small-send-buffer.md): With a small `send_buffer`, a program's death aborted a slow peer.
 - [exec-splice-escapes-the-fence](bug-exec-splice-escapes-the-fence.md): A blocking `splice` carried out work that was then undone.
 - [exec-stall-in-a-handover](bug-exec-stall-in-a-handover.md): Under `hitless exec`, a stall of the machine used up a program's time to finish.
+- [exec-surviving-worker](bug-exec-surviving-worker.md): A worker stored a request that the successor was given too.
 - [exec-test-counts-held-lines](bug-exec-test-counts-held-lines.md): `exec_pair/under_load` failed by chance.
+- [exec-tests-by-chance](bug-exec-tests-by-chance.md): Tests of `hitless exec` that skipped themselves or failed by chance.
 - [exec-transcript-misses-turns](bug-exec-transcript-misses-turns.md): A transcript missed seven turns that a session can take.
 - [exec-twins-leftovers](bug-exec-twins-leftovers.md): A twin under `hitless exec` met the leftovers of an earlier turn.
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
+- [exec-unseen-close](bug-exec-unseen-close.md): Java's `close` was not seen.
+- [exec-wait-that-is-no-rest](bug-exec-wait-that-is-no-rest.md): A poll that did not wait finished the messages in hand.
 - [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
 - [exec-writes-that-meet-an-abort](bug-exec-writes-that-meet-an-abort.md): Under `hitless exec`, writes that met the peer's ABORT did not come back.
 - [expired-authority-masks-a-reload](bug-expired-authority-masks-a-reload.md): An expired authority let `reload` take any invalid certificate.
 - [expired-authority-unseen](bug-expired-authority-unseen.md): One valid authority hid another's expiry.
 - [export-is-not-synced](bug-export-is-not-synced.md): A power cut after `spool export` and `spool remove` lost the messages.
+- [export-omits-what-waits-for-the-list](bug-export-omits-what-waits-for-the-list.md): An export said `whole` while thousands of messages waited for the list.
+- [export-repeats-what-was-handled](bug-export-repeats-what-was-handled.md): `spool export` gave, with no flag, what the application had handled.
+- [export-revives-messages](bug-export-revives-messages.md): The manual's restore from a spool repeated and reordered messages.
 - [exposed-too-late](bug-exposed-too-late.md): An association whose idle path had failed was listed as exposed only after half a minute.
 - [failsafe-mode-with-a-wal](bug-failsafe-mode-with-a-wal.md): With `wal.always`, failsafe mode did not work.
 - [false-side-taken](bug-false-side-taken.md): A restarted standby that cannot hear a slower primary takes itself for a second machine.
+- [farewell-outlives-the-core](bug-farewell-outlives-the-core.md): A core's farewell outlived it, so the node shunned its successor.
+- [fed-message-is-voided](bug-fed-message-is-voided.md): `feed` succeeded, and a Reset voided the message.
 - [fed-send-never-leaves](bug-fed-send-never-leaves.md): Unsent messages that were fed back never reached the peer.
+- [fed-sends-share-one-name](bug-fed-sends-share-one-name.md): Sends that were fed to a pool's backend shared one name.
+- [feed-reaches-another-peer](bug-feed-reaches-another-peer.md): `feed` gave one peer's messages to another, through a pool's source port.
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
 - [fence-refused-by-newer-kernels](bug-fence-refused-by-newer-kernels.md): The fence did not load on Linux 7.
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
 - [finish-before-the-news](bug-finish-before-the-news.md): `Finish` said yes for commits that no gateway had.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
+- [flapping-asp-is-left-inactive](bug-flapping-asp-is-left-inactive.md): An ASP that did not wait for its acknowledgements was left inactive.
+- [fleet-commands-stop](bug-fleet-commands-stop.md): One pair stopped the fleet's commands, and one file a gateway.
 - [fleet-passes-over-idle-spares](bug-fleet-passes-over-idle-spares.md): `fleet reload` and `fleet roll` passed over idle spares.
 - [flipped-bit-in-the-last-batch](bug-flipped-bit-in-the-last-batch.md): A flipped bit in the WAL's last batch passed for a torn write.
+- [floating-address-goes-back](bug-floating-address-goes-back.md): A floating address went back to a deaf primary.
+- [floating-address-on-a-bad-port](bug-floating-address-on-a-bad-port.md): A floating address stayed on a bad port.
 - [flood-keeps-the-standby-out](bug-flood-keeps-the-standby-out.md): A stranger's flood kept the standby from joining.
 - [forbidden-wal-is-removed](bug-forbidden-wal-is-removed.md): A sound WAL that the gateway might not open was removed.
 - [forged-command](bug-forged-command.md): A command could be forged, repeated, or moved to the other machine.
@@ -443,16 +524,24 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forgotten-verdicts](bug-forgotten-verdicts.md): A broken port was forgotten, and the pair said "protected".
 - [former-arbiter-returns](bug-former-arbiter-returns.md): A standby that had agreed to a restoration took over in the former store.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
+- [fragments-split-with-a-given-up-machine](bug-fragments-split-with-a-given-up-machine.md): A message that was split with a given-up machine was lost.
+- [full-room-passes-without-copies](bug-full-room-passes-without-copies.md): Messages passed without copies while the copies' room was full.
 - [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
+- [gap-that-another-copy-closes](bug-gap-that-another-copy-closes.md): A spool was called damaged after two WALs had been filling.
+- [guide-and-python-crash](bug-guide-and-python-crash.md): The guide's code for spools, and an older Python package, ended their process.
+- [half-a-commit](bug-half-a-commit.md): A worker saw half of another's commit.
 - [hidden-gap-blocks](bug-hidden-gap-blocks.md): Hiding the gap blocks made a stall of 2 s one of 3 to 19 s.
 - [history-of-a-restored-arbiter](bug-history-of-a-restored-arbiter.md): `history` named the wrong primary after the arbiter was restored.
 - [hitches-put-off-failsafe-mode](bug-hitches-put-off-failsafe-mode.md): Hitches in the heartbeats put failsafe mode off.
 - [hoarders-keep-the-loans](bug-hoarders-keep-the-loans.md): A peer with a few addresses could keep the other peers' messages out.
+- [holes-fill-at-once](bug-holes-fill-at-once.md): When many holes filled, healthy peers lost their calls.
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
+- [hung-backend-stops-the-others](bug-hung-backend-stops-the-others.md): One hung Diameter server stopped the other backends' peers.
 - [hung-packet-thread-is-borne-twice](bug-hung-packet-thread-is-borne-twice.md): A hung packet thread was waited for twice.
 - [idle-association-called-stalled](bug-idle-association-called-stalled.md): An association with an empty queue was called stalled.
 - [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.
 - [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.
+- [ignored-reset-floods-the-log](bug-ignored-reset-floods-the-log.md): An ignored Reset made every commit of the proxy rewrite all the node's UEs.
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
 - [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
@@ -463,16 +552,22 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
+- [later-copy-is-deleted-unread](bug-later-copy-is-deleted-unread.md): The only copy of a SACKed message was deleted as no longer needed.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
 - [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
 - [lists-drawn-at-random](bug-lists-drawn-at-random.md): Among 1,000 peers, half of them just dead, a peer that only the standby missed could go unreported for 5 s.
+- [lists-pass-over-spools](bug-lists-pass-over-spools.md): Two lists said nothing of what the gateway knew of its spools.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
 - [lowered-limit-spends-the-reserve](bug-lowered-limit-spends-the-reserve.md): A lowered receive limit made peers abort.
+- [mailbox-commands-in-clear](bug-mailbox-commands-in-clear.md): `hitless mailbox` sent messages over the network in clear.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
 - [maintenance-lost-as-a-spare](bug-maintenance-lost-as-a-spare.md): A machine in maintenance could lead another pair.
 - [maintenance-unreadable](bug-maintenance-unreadable.md): Maintenance that root gave an idle spare had no effect.
+- [make-check-does-not-compile](bug-make-check-does-not-compile.md): `make check` did not compile.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
 - [messages-missing-in-surge](bug-messages-missing-in-surge.md): 1,164 messages were missing when a run of `surge` ended.
+- [move-overflows-the-accept-queue](bug-move-overflows-the-accept-queue.md): A move overflowed the survivor's accept queue, and lost DATA and peers.
+- [names-repeat](bug-names-repeat.md): Two messages had one name.
 - [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.
 - [never-sent-is-revived](bug-never-sent-is-revived.md): A send that was called never sent arrived after a WAL was put back.
 - [next-wal-lacks-the-gate](bug-next-wal-lacks-the-gate.md): A standby that was lost just after a WAL had been given up let messages be confirmed that no disk had.
@@ -481,19 +576,29 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [notice-aborts-both-gateways](bug-notice-aborts-both-gateways.md): A peer's address came back in a burst, and both gateways aborted.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.
 - [old-wal](bug-old-wal.md): After an old WAL, things vanished without a word.
+- [old-write-error](bug-old-write-error.md): An old write error made the next process call its WAL corrupt.
+- [one-abort-keeps-all-copies](bug-one-abort-keeps-all-copies.md): One peer's abort kept the whole pool's copies for 72 hours.
 - [one-application-ends-the-lineage](bug-one-application-ends-the-lineage.md): Nine bytes from any application ended every association.
 - [one-application-moves-the-role](bug-one-application-moves-the-role.md): One application kept the role moving.
+- [one-association-vouches-for-its-peer](bug-one-association-vouches-for-its-peer.md): One association vouched for its whole peer.
 - [one-id-for-two-peers](bug-one-id-for-two-peers.md): A former primary's probes took one peer for another.
 - [one-init-two-tags](bug-one-init-two-tags.md): One INIT got two tags, and a peer behind a NAT could not reopen its associations.
 - [one-peer-condemns-the-wal](bug-one-peer-condemns-the-wal.md): One peer's false SACK ended every association.
 - [one-peer-passes-for-many](bug-one-peer-passes-for-many.md): One peer passed for many, and forced switchovers.
 - [one-trouble-hides-the-flaws](bug-one-trouble-hides-the-flaws.md): One trouble hid every flaw from `drain`.
+- [open-request-overtakes-data](bug-open-request-overtakes-data.md): A Disconnect-Peer or an ASP Inactive overtook earlier messages of its stream.
+- [options-that-left-a-read-unkept](bug-options-that-left-a-read-unkept.md): Two sets of options left a read with neither a receipt nor a list.
 - [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
 - [pause-blamed-on-the-disk](bug-pause-blamed-on-the-disk.md): A node blamed its own pause on its disk, and erased its WAL.
 - [pause-spoils-round-trips](bug-pause-spoils-round-trips.md): A pause spoiled the peers' round trips, and a crash soon after took over 3 s.
+- [peer-gets-anothers-port](bug-peer-gets-anothers-port.md): A peer was given another's source port, or was denied its own.
 - [peer-never-resends](bug-peer-never-resends.md): An association carried nothing inbound for 40 s, and nobody was told.
 - [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that timed out during a change of roles stayed with a primary that could not hear it.
 - [plea-outlives-its-cause](bug-plea-outlives-its-cause.md): A standby that woke from a pause acted on the plea that its own pause had caused.
+- [pool-ends-free-diameter](bug-pool-ends-free-diameter.md): The pool brought down a healthy freeDiameterd.
+- [pool-says-that-it-listens](bug-pool-says-that-it-listens.md): A pool said that it accepted peers though it could not listen.
+- [pool-takes-an-applications-mailbox](bug-pool-takes-an-applications-mailbox.md): A pool discarded the messages of an application of its name.
+- [pools-open-requests-stay-in-a-spool](bug-pools-open-requests-stay-in-a-spool.md): A pool's open requests were in no list after a blackout, and others under a wrong address.
 - [primary-believes-the-former-store](bug-primary-believes-the-former-store.md): A former store came back, and the primary went on in it or resumed its WAL by it.
 - [primary-outlived-by-its-predecessor](bug-primary-outlived-by-its-predecessor.md): A live primary was taken for restarted, on its dead predecessor's word.
 - [probe-from-a-foreign-address](bug-probe-from-a-foreign-address.md): A probe from an address that its association lacks ends that association.
@@ -501,52 +606,74 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [progress-takes-a-batch](bug-progress-takes-a-batch.md): In Python, a commit that did not cover a batch took it for received.
 - [promoted-node-keeps-its-provisional-spool](bug-promoted-node-keeps-its-provisional-spool.md): A node that was promoted soon after it had caught up kept its provisional spool for good.
 - [protected-with-an-unsaved-spool](bug-protected-with-an-unsaved-spool.md): The pair said "protected" while a spool was only in memory.
+- [proxy-closes-a-peer-whose-backend-sent-asp-up](bug-proxy-closes-a-peer-whose-backend-sent-asp-up.md): An M3UA peer was shut down at a move if its backend had sent the ASP Up.
 - [put-back-hides-a-checkpoint](bug-put-back-hides-a-checkpoint.md): A put-back WAL hides the later checkpoint of a standby's spool.
-- [reading-breaks-off](bug-reading-breaks-off.md): A spool's reading broke off with no fault, and its reader got messages twice.
 - [python-checkpoint-of-text](bug-python-checkpoint-of-text.md): Python committed freed memory for a checkpoint of text.
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
 - [python-counts-items](bug-python-counts-items.md): Python stored a table value cut off, and overwrote another entry.
+- [quiet-asps-miss-a-restart](bug-quiet-asps-miss-a-restart.md): Quiet ASPs kept dead legs after a quick restart, and a new ASP took another's context.
+- [reading-breaks-off](bug-reading-breaks-off.md): A spool's reading broke off with no fault, and its reader got messages twice.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [refused-without-a-word](bug-refused-without-a-word.md): An application with an unknown certificate name or local user was hung up on without a word.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
 - [relayed-send-seems-to-overtake](bug-relayed-send-seems-to-overtake.md): The simulator's ledger ordered relayed sends across lineages.
 - [release-fails-though-it-held](bug-release-fails-though-it-held.md): A spool's release failed though it had taken effect.
+- [release-hangs](bug-release-hangs.md): A replaced twin hung in `ReleaseSpool`.
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.
 - [reload-lifts-a-block](bug-reload-lifts-a-block.md): A reload that renamed a peer lifted its block.
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
+- [removal-becomes-damage](bug-removal-becomes-damage.md): A removed spool came back as damage.
 - [removal-is-never-vouched-for](bug-removal-is-never-vouched-for.md): One failed removal kept every later one from being confirmed.
+- [removed-application-keeps-its-port](bug-removed-application-keeps-its-port.md): A removed application kept its port, and a removed pool its mailbox.
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
+- [removed-spool-returns](bug-removed-spool-returns.md): `spool remove` was forgotten while the spool waited for a machine.
 - [removed-wal-goes-unseen](bug-removed-wal-goes-unseen.md): Files of the WAL could go missing unseen.
+- [renamed-pair-forgets-reads](bug-renamed-pair-forgets-reads.md): Renaming a pair hid its reads in doubt.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
 - [replaced-machine-takes-the-addresses](bug-replaced-machine-takes-the-addresses.md): A replaced machine took its side's addresses from the living holder.
+- [replaced-twin-reads-on](bug-replaced-twin-reads-on.md): A replaced twin went on getting new batches, unflagged.
 - [replayed-heartbeat](bug-replayed-heartbeat.md): A replayed heartbeat made two primaries.
 - [request-refused-for-ever](bug-request-refused-for-ever.md): The gateway refused a request that the library repeats for ever.
+- [requests-meet-a-reopened-link](bug-requests-meet-a-reopened-link.md): Requests were released into a Diameter link that was being reopened.
+- [reset-overtakes-downlink](bug-reset-overtakes-downlink.md): A Reset overtook old downlink, which reached another subscriber.
+- [restart-changes-application](bug-restart-changes-application.md): A dialled peer's restart gave its messages to another application.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.
 - [restored-record-in-the-simulator](bug-restored-record-in-the-simulator.md): The simulator believed a restored record.
 - [resumed-not-fresh](bug-resumed-not-fresh.md): After `Lost`, a late worker was not told to commit its table again.
+- [retained-files-taken-on-trust](bug-retained-files-taken-on-trust.md): A damaged file of retained reads counted as a copy, and an export hid a gap.
+- [retained-reads-on-new-disks](bug-retained-reads-on-new-disks.md): Retained reads were lost when both machines got new disks in turn.
 - [returning-standby-drops-data](bug-returning-standby-drops-data.md): DATA that reached a returning standby was dropped.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
-- [role-hook-misses-a-kill](bug-role-hook-misses-a-kill.md): The role hook was not told when the gateway was killed.
 - [rig-excuses-too-much](bug-rig-excuses-too-much.md): The outside check excused too much, and checked too little.
+- [role-hook-misses-a-kill](bug-role-hook-misses-a-kill.md): The role hook was not told when the gateway was killed.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [running-wal-is-copied-with-a-hole](bug-running-wal-is-copied-with-a-hole.md): The rig put back a damaged WAL, and failed the gateway for saying so.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [salvage-leaves-things-out](bug-salvage-leaves-things-out.md): Four gaps in the salvage of a damaged WAL.
 - [scarcity-aborts-the-gateway](bug-scarcity-aborts-the-gateway.md): A system call that failed for want of room ended the gateway.
+- [second-association-second-reset](bug-second-association-second-reset.md): A node's second association brought a second Reset, out of order with the first.
 - [second-machine-keeps-running](bug-second-machine-keeps-running.md): A second machine with a live node's name no longer stopped.
 - [second-standby-is-not-told](bug-second-standby-is-not-told.md): A standby that joined after a WAL had been given up let messages be confirmed that no disk had.
 - [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter got the pair's key, and etcd's password travelled in clear.
 - [selftest-plants-no-swap](bug-selftest-plants-no-swap.md): The rig's self-test could plant a swap that was no error.
 - [send-outlives-its-generation](bug-send-outlives-its-generation.md): A send that waited for room outlived `Deposed`, and the peer got two answers.
 - [send-waits-for-ever](bug-send-waits-for-ever.md): A send that waited for room never returned.
+- [sharded-tests-follow-a-tag](bug-sharded-tests-follow-a-tag.md): Two tests of the engine passed only in the first shard.
+- [shipped-recipes](bug-shipped-recipes.md): Two shipped recipes stopped all traffic, and the unit denied `mincore`.
+- [short-exchange-overflows](bug-short-exchange-overflows.md): An exchange of 5.6 KB counted as over 8 KiB.
+- [simulated-disk-never-recovers](bug-simulated-disk-never-recovers.md): A simulated disk that had been full never got its limits back.
 - [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
+- [slow-asp-is-left-behind](bug-slow-asp-is-left-behind.md): An ASP that was behind was missing at the new STP.
+- [slow-backend-outlives-its-copies](bug-slow-backend-outlives-its-copies.md): A slow backend's death lost what its kernel had acknowledged.
+- [slow-kill-is-never-counted](bug-slow-kill-is-never-counted.md): A message that killed seconds after its delivery was never set aside.
 - [slow-peer-aborted](bug-slow-peer-aborted.md): Our examples aborted a peer that was slow, but reading.
 - [slowed-link-chokes-peers](bug-slowed-link-chokes-peers.md): A link that fell to a tenth ended associations before it cost the standby.
 - [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
 - [snapshot-crawls-while-output-waits](bug-snapshot-crawls-while-output-waits.md): A snapshot crawled while all output waited for it.
 - [spare-claims-in-vain](bug-spare-claims-in-vain.md): A spare claimed a side that it would not serve.
+- [spare-deletes-its-own-spool](bug-spare-deletes-its-own-spool.md): A spare with both machines' files deleted the spool that it was writing.
 - [spares-port-ignores-a-reload](bug-spares-port-ignores-a-reload.md): The port of a machine with spares kept its first `monitors`.
 - [spares-swamp-a-starting-arbiter](bug-spares-swamp-a-starting-arbiter.md): Spares kept etcd from starting.
 - [spool-damage-untold](bug-spool-damage-untold.md): A reader that released each batch was never told of a spool's damage.
@@ -554,27 +681,31 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-goes-before-the-stand-in](bug-spool-goes-before-the-stand-in.md): A standby discarded its spool while no disk had those messages.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
 - [spool-never-read](bug-spool-never-read.md): A spool could never be read.
+- [spool-of-another-pair](bug-spool-of-another-pair.md): `hitless spool` gave another pair's messages.
+- [spool-overtakes-a-busy-worker](bug-spool-overtakes-a-busy-worker.md): A spool's reader overtook a worker that was still at its last messages.
 - [spool-read-in-a-thread](bug-spool-read-in-a-thread.md): A Python thread that read a spool spoilt another's live events.
 - [spool-repeats-other-workers](bug-spool-repeats-other-workers.md): A spool repeated what other living workers had done.
+- [spool-waits-for-a-machine-that-has-answered](bug-spool-waits-for-a-machine-that-has-answered.md): A spool waited for a machine that had handed in, or had changed its address.
 - [spool-whose-write-hangs](bug-spool-whose-write-hangs.md): A spool whose write hung was shown nowhere, and `drain` consented to its loss.
 - [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
 - [spooled-reads-are-shuffled](bug-spooled-reads-are-shuffled.md): A spool of retained reads was shuffled.
 - [spools-exported-newest-first](bug-spools-exported-newest-first.md): The spools of a damaged WAL were exported newest first, and with no sign of the loss.
-- [commands-answer-too-soon](bug-commands-answer-too-soon.md): `drain` refused, and `fleet reload` succeeded, a moment too soon.
-- [export-revives-messages](bug-export-revives-messages.md): The manual's restore from a spool repeated and reordered messages.
-- [slow-kill-is-never-counted](bug-slow-kill-is-never-counted.md): A message that killed seconds after its delivery was never set aside.
-- [spool-overtakes-a-busy-worker](bug-spool-overtakes-a-busy-worker.md): A spool's reader overtook a worker that was still at its last messages.
-- [twin-drains-what-is-spooled](bug-twin-drains-what-is-spooled.md): A twin drained its library while the other twin read the same messages from the spool.
+- [stale-associations-hold-a-radio-node](bug-stale-associations-hold-a-radio-node.md): A radio node that had failed over was held up by its former associations.
+- [stale-copy-is-exported](bug-stale-copy-is-exported.md): `spool export` gave committed messages.
 - [stale-spool-revives-entries](bug-stale-spool-revives-entries.md): A stale copy brought deleted entries back.
 - [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
 - [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
+- [standby-kept-out](bug-standby-kept-out.md): Used streams, or a backlog that stands, kept a returning standby out.
 - [standby-that-could-not-serve](bug-standby-that-could-not-serve.md): "Protected" though the standby had other settings.
 - [standby-with-its-own-verdict](bug-standby-with-its-own-verdict.md): The standby said "protected" when the primary did not.
 - [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
+- [status-misses-what-waits](bug-status-misses-what-waits.md): `status` and `fleet status` exited with 0 while messages or peers waited.
+- [status-request-holds-up-the-exit](bug-status-request-holds-up-the-exit.md): One status request held up the exit for 2 s.
 - [steering-that-could-not-change](bug-steering-that-could-not-change.md): Adoption could not be turned on or off in a running pair.
-- [stop-in-a-silence-of-the-arbiter](bug-stop-in-a-silence-of-the-arbiter.md): A moment of the arbiter's silence turned a planned stop into a takeover.
 - [stop-and-then-a-power-cut](bug-stop-and-then-a-power-cut.md): With memory alone, an orderly stop and one power cut lost what was unread.
+- [stop-frees-the-only-copy](bug-stop-frees-the-only-copy.md): A deposed primary that was told to stop left with the only copy.
+- [stop-in-a-silence-of-the-arbiter](bug-stop-in-a-silence-of-the-arbiter.md): A moment of the arbiter's silence turned a planned stop into a takeover.
 - [stop-loses-the-last-copy](bug-stop-loses-the-last-copy.md): An orderly stop lost the last copy.
 - [stuttering-machine](bug-stuttering-machine.md): A machine that was paused again and again kept its role.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
@@ -585,23 +716,31 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [table-refused-as-too-old](bug-table-refused-as-too-old.md): Two gateways of version 2 refused the table as too old.
 - [test-sends-before-the-route-is-there](bug-test-sends-before-the-route-is-there.md): A test of the kernel's part could send to an IPv6 address that had no route yet.
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
+- [together-splits](bug-together-splits.md): Peers that had to be on one backend were split over two.
+- [too-many-named-commits](bug-too-many-named-commits.md): A filling WAL's commits were forgotten beyond 300,000 ranges.
+- [torn-batch-passes-for-a-flipped-length](bug-torn-batch-passes-for-a-flipped-length.md): A torn batch passed for one with a flipped length.
+- [true-duna-is-dropped](bug-true-duna-is-dropped.md): A true DUNA was dropped while a backend was left.
+- [twin-drains-what-is-spooled](bug-twin-drains-what-is-spooled.md): A twin drained its library while the other twin read the same messages from the spool.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.
+- [unanswered-reset-counts-for-ever](bug-unanswered-reset-counts-for-ever.md): One unanswered Reset spoiled a later succession.
+- [uncommitted-notice-is-lost](bug-uncommitted-notice-is-lost.md): A failure notice that was uncommitted at `Lost` never came again.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [unreadable-sector-spoils-its-neighbours](bug-unreadable-sector-spoils-its-neighbours.md): One unreadable sector cost far more than its block, in spite of the parity.
 - [unsigned-blocks](bug-unsigned-blocks.md): The primary applied its mate's blocks unsigned.
 - [untaken-answer-consumed](bug-untaken-answer-consumed.md): A commit consumed an `Answered` that the program had not taken.
-- [verdicts-that-lag](bug-verdicts-that-lag.md): A sound pair said "unprotected", and two verdicts came late.
+- [update-lost-to-an-error-indication](bug-update-lost-to-an-error-indication.md): An unrelated Error Indication made a Configuration Update vanish.
+- [update-replaces-the-whole-identity](bug-update-replaces-the-whole-identity.md): After a Configuration Update, an identical core counted as another.
+- [upkeep-dropped-unlisted](bug-upkeep-dropped-unlisted.md): Resets, DUNAs and other management messages were dropped, unlisted.
 - [verdict-flickers](bug-verdict-flickers.md): The verdict went back and forth as a port or a network returned.
 - [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
+- [verdicts-that-lag](bug-verdicts-that-lag.md): A sound pair said "unprotected", and two verdicts came late.
 - [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth could not connect over IP.
+- [visitors-prolong-a-move](bug-visitors-prolong-a-move.md): Any peer's close counted as the progress of a move.
+- [waiting-export-shifts](bug-waiting-export-shifts.md): `mailbox export --waiting` omitted and repeated messages.
 - [waking-primary-dials](bug-waking-primary-dials.md): A lone primary that woke restarted its successor's associations.
+- [wal-fills-both-disks](bug-wal-fills-both-disks.md): The WAL filled both disks, and the pair stood still for good.
 - [wal-notice-dies-with-its-lineage](bug-wal-notice-dies-with-its-lineage.md): An application that read late was not told of a resumed WAL.
 - [wal-tickets-run-out](bug-wal-tickets-run-out.md): The WAL confirmed nothing after its 16,777,216th segment.
 - [wide-excuses](bug-wide-excuses.md): The simulator excused more than it needed to.
 - [worker-without-proof](bug-worker-without-proof.md): A worker without proof voided another's proof of an old WAL.
-- [A standby that is cut off as it is admitted takes over with too little](bug-admitted-standby-lacks-facts.md)
-- [A sound pair is unprotected while its only peer keeps reconnecting](bug-sound-pair-unprotected.md)
-- [A rejection that waited in a cut link ends an association](bug-late-rejection.md)
-- [A deaf standby that takes over can end an association](bug-deaf-standby-ends-a-call.md)
-- [A peer times out after a power cut in a storm](bug-power-cut-in-a-storm.md)
-- [A lone primary withholds its messages without end](bug-lone-primary-withholds.md)
-- [A spare waits without end for a side that is in use](bug-spare-waits-for-a-side.md)
+- [wrong-payload-protocol-hides-ngap](bug-wrong-payload-protocol-hides-ngap.md): NGAP was not known by its port if its payload protocol was a wrong one.

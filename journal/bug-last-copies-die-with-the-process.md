@@ -12,4 +12,8 @@
 
 **Cost.** The operator, not the successor, gets them. They may repeat what the spool gives. If the lineage ends again while they are parked, they are in a spool of `NAME/aside`, which the operator must export and remove even if the library lives. A worker's or a twin's are listed while it still lives. The list takes 65,536.
 
+**What the fix broke.** The outside test of the libraries found that each change copied and named all parked items, so 200,000 notices took 53 s to receive in place of 1 s (engine-3). They are now parked and withdrawn in few passes, which takes 1.8 s. A long pass also counted as a silence, so `LastCopies` heeds only long ones. In the simulator (`rejoin`, seed 146) one parked item of 115 KB filled a `receive_memory` of 34 KB, and every handshake was refused. Parked items now take at most an eighth of it.
+
+**Open.** What does not fit dies with the process. The spool of `NAME/aside` is engine-4.
+
 **Test.** `HeldForTheSeal.*`. The simulator leaves the spools of set-aside messages to its operator, and counts no parked item as a copy.

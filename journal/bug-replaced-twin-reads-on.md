@@ -8,6 +8,8 @@
 
 **Fix.** Two more things begin a silence, after which deliveries wait for an answer that has passed the gate. The primary says at once that its lease has run out (`Role::lacks_lease`). And the library sees that it has itself been too late to ping the standby.
 
+The outside test of the libraries then found a third (engine-1): a primary that hands over by the link says that it no longer serves, and its own machine's twin got 180 to 240 messages more. That word begins a silence too.
+
 **What failed, or was rejected.** A true lease, renewed by an answer through the gate every 15 ms, would run out before it arrived whenever the gate is slow. To have a successor wait ten pings would add 70 ms to every power cut, and mend only the pause.
 
 **Cost.** After a pause of the library's thread of 20 to 30 ms, a sole owner's deliveries wait for one round trip through the gate. Before, that took 100 ms. They also wait while the primary has no lease, when nothing else moves either.

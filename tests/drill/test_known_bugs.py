@@ -104,3 +104,84 @@ def test_former_store_begins_no_lineage_beside_a_later_one(seed):
 @pytest.mark.parametrize("seed", [mended(2703302763)])
 def test_deaf_standby_takes_no_role_just_after_the_only_handshake(seed):
     simulate("cuts", seed)
+
+
+OUTSIDE_SCRIPTS = [
+    known("exec-sip-link-numbers", "sip_response_over_udp_strays", shows="THE BUG SHOWS"),
+    known("exec-go-readers", "go_reader_ends_anothers_work", "--follower", shows="THE BUG SHOWS"),
+    known("exec-stp-false-contract", "stp_sets_forwarded_data_aside", shows="THE BUG SHOWS"),
+    known("exec-erlang-never-rests", "erlang_never_rests", shows="THE BUG SHOWS"),
+    known("last-copies-die-with-the-process", "parked_copies_stay", shows="BUG"),
+    known("trace-keeps-the-folder", "trace_keeps_the_folder", shows="THE BUG SHOWS"),
+    known("renamed-nodes-change-sides", "renamed_nodes_change_sides", shows="THE BUG SHOWS"),
+    known("notices-repeat-after-many-boots", "notices_repeat_after_many_boots", shows="out_notice_repeat"),
+    known("probation-leaves-a-hole", "sacked_messages_wait_behind_a_hole", shows="in_sacked_lost"),
+    known("skip-hides-fresh", "skip_hides_fresh", shows="THE BUG SHOWS"),
+    mended("connect_after_aborts"),
+    mended("crowd_outlasts_a_short_queue"),
+    mended("dead_program_still_acknowledges"),
+    mended("dead_workers_lock_out"),
+    mended("dropped_asp_takes_over_again"),
+    mended("dropped_reads_return"),
+    mended("dropped_reads_return", "--reclaim"),
+    mended("each_pool_peer_is_a_service"),
+    mended("export_repeats_what_was_handled"),
+    mended("export_without_a_successor"),
+    mended("failed_sends_vanish"),
+    mended("failed_worker_goes_unseen"),
+    mended("fed_sends_share_one_name"),
+    mended("feed_reaches_another_peer"),
+    mended("flapping_asp"),
+    mended("go_reader_ends_anothers_work"),
+    mended("go_readers"),
+    mended("late_receipt"),
+    mended("late_spool_is_listed_as_due"),
+    mended("many_held_notices"),
+    mended("names_repeat"),
+    mended("newcomer_takes_a_context"),
+    mended("next_run_aborts_sends"),
+    mended("offline_removal_becomes_damage"),
+    mended("offline_removal_deletes_other_copy"),
+    mended("one_replay_stalls_all"),
+    mended("open_requests_are_in_no_list"),
+    mended("open_requests_in_a_spool"),
+    mended("pool_lists_wrong_address"),
+    mended("pool_lists_wrong_address", "--neighbour"),
+    mended("quick_restart"),
+    mended("registration_is_swallowed"),
+    mended("registration_is_swallowed", "--order"),
+    mended("renamed_nodes_never_serve"),
+    mended("renamed_pair_forgets_reads"),
+    mended("reopened_link_drops_requests"),
+    mended("restart_changes_application"),
+    mended("retry_each_second_rests"),
+    mended("set_aside_list_looks_empty"),
+    mended("slow_asp_is_left_behind"),
+    mended("small_send_buffer"),
+    mended("sound_helper_counts_as_dead"),
+    mended("spool_calls_doubts_finished"),
+    mended("spool_calls_doubts_finished", "--files"),
+    mended("stale_answer"),
+    mended("stale_answer", "--exec"),
+    mended("stale_answer_after_a_switchover"),
+    mended("stale_associations_hold_a_node"),
+    mended("stale_twin_reads_on"),
+    mended("standby_refuses_a_new_pool"),
+    mended("standby_refuses_a_new_pool", "back"),
+    mended("stp_delivers_dropped_data_late"),
+    mended("swapped_identifier"),
+    mended("too_many_moves"),
+    mended("too_many_moves", "loss"),
+    mended("twin_beside_a_yielding_primary"),
+    mended("unproven_address"),
+    mended("waiting_export_shifts"),
+]
+
+
+@pytest.mark.parametrize(
+    "words", [pytest.param(each.values, marks=each.marks, id="-".join(each.values)) for each in OUTSIDE_SCRIPTS]
+)
+def test_outside_script_passes(words):
+    name, *arguments = words
+    (script,) = ROOT.glob(f"tests/outside/*/{name}.py")
+    check([script, ROOT, *arguments])

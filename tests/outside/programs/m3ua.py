@@ -1,0 +1,1 @@
+../connectors/m3ua.py

@@ -18,7 +18,19 @@ class Aside:
         self._options, self.file = ["-a", application, "--config", configuration], file
 
     def command(self, *arguments, **more):
-        return hitless("mailbox", *arguments, *self._options, **more)
+        """A change of roles, which a busy machine may cause, refuses a command. No other failure is tried again."""
+
+        def attempt():
+            changes = self._role_changes()
+            try:
+                return [hitless("mailbox", *arguments, *self._options, **{**more, "stderr": subprocess.PIPE})]
+            except subprocess.CalledProcessError as error:
+                print(error.stderr)
+                if "is not the primary" not in error.stderr:
+                    raise
+                eventually(lambda: self._role_changes() > changes)
+
+        return eventually(attempt)[0]
 
     def feed_on_successor(self, port, *which):
         """The peer has dialled again from another port, so its association must be named."""
@@ -39,19 +51,12 @@ class Aside:
         return self._exported("--retained")[0]
 
     def _exported(self, *options):
-        """A change of roles, which a busy machine may cause, refuses the export. No other failure is tried again."""
-
-        def attempt():
-            changes = self._role_changes()
-            try:
-                return [self.command("export", *options, stderr=subprocess.PIPE)]
-            except subprocess.CalledProcessError as error:
-                if self.is_partly_spooled and "is in the spools" in error.stderr:
-                    return [error.stdout]
-                assert "is not the primary" in error.stderr, error.stderr
-                eventually(lambda: self._role_changes() > changes)
-
-        return [json.loads(line) for line in eventually(attempt)[0].splitlines()]
+        try:
+            lines = self.command("export", *options)
+        except subprocess.CalledProcessError as error:
+            assert self.is_partly_spooled and "is in the spools" in error.stderr, error.stderr
+            lines = error.stdout
+        return [json.loads(line) for line in lines.splitlines()]
 
     def _role_changes(self):
         return sum(log.read_bytes().count(b"role_changed") for log in self.file.parent.glob("?.log"))

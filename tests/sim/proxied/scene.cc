@@ -169,7 +169,7 @@ void ProxyScene::BeginOutage(Backend& backend, size_t index, bool loses_state) {
 // A backend may hang first, for longer than its copies' ring, while its kernel acknowledges and completes closes.
 void ProxyScene::Outage() {
   const size_t index = run_.dice.Below(backends_.size());
-  if (out_until_[index] == kNever) return;
+  if (out_until_[index] == kNever || hung_.contains(index)) return;
   if (run_.dice.Percent(80)) return PutOut(index);
   const Duration hang = run_.dice.Between(1s, 15s);
   run_.Trace("fault", "backend {} hangs", index);
@@ -178,7 +178,11 @@ void ProxyScene::Outage() {
     Disturb(*leg->talk());
     StopReading(*leg, hang + 1s);
   }
-  Later(hang, [this, index] { PutOut(index); });
+  hung_.insert(index);  // Another outage would end with it back, and still hung.
+  Later(hang, [this, index] {
+    hung_.erase(index);
+    PutOut(index);
+  });
 }
 
 void ProxyScene::PutOut(size_t index) {

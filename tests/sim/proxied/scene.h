@@ -46,6 +46,7 @@ class ProxyScene {
   std::deque<ProxyHost> hosts_;  // the dead too
   std::map<const Machine*, ProxyHost*> host_of_;
   std::vector<Instant> out_until_;  // by backend: until when it may not take peers
+  std::set<size_t> hung_;
   size_t unmended_ = 0;
   bool is_stopped_ = false;
 };

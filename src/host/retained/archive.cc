@@ -227,6 +227,7 @@ std::vector<Archive::Release> Archive::ReleasesOfWholeRuns(const auto& is_meant)
   std::ranges::for_each(files_, note);
   std::ranges::for_each(expected_, note);
   std::vector<Release> releases;
+  releases.reserve(ends.size());
   for (const auto& [run, end] : ends) releases.push_back({run, end});
   return releases;
 }

@@ -37,6 +37,9 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [overtaking-in-one-pass](overtaking-in-one-pass.md): Deliveries overtake a flood in one pass.
 - [proxy-copies-by-leg](proxy-copies-by-leg.md): A proxy's copies go by leg, and by the backend's window.
 - [reset-as-a-barrier](reset-as-a-barrier.md): A Reset is a barrier, both ways, for the whole node.
+- [changed-tests-3.1.0](changed-tests-3.1.0.md): Tests that changed for 3.1.0.
+- [leads-after-3.1.0](leads-after-3.1.0.md): What the fixes of 3.1.0 left undone.
+- [outside-tests-of-3.0.0](outside-tests-of-3.0.0.md): The outside tests of 3.0.0, and of its mends.
 
 ## The designs of 3.0.0
 
@@ -252,6 +255,10 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-erlang-never-rests](bug-exec-erlang-never-rests.md): An Erlang program never rests.
 - [exec-full-peer-stops-receipts](bug-exec-full-peer-stops-receipts.md): One peer that does not read stops all receipts of `rest`.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
+- [notices-repeat-after-many-boots](bug-notices-repeat-after-many-boots.md): Committed notices come again after many boots.
+- [renamed-nodes-change-sides](bug-renamed-nodes-change-sides.md): Nodes whose new names sort the other way stop the pair.
+- [skip-hides-fresh](bug-skip-hides-fresh.md): After `skip`, `Resumed` hides that the state was lost.
+- [trace-keeps-the-folder](bug-trace-keeps-the-folder.md): A replaced machine cannot be cleaned for another pair.
 
 ### Partly mended
 
@@ -662,6 +669,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [sharded-tests-follow-a-tag](bug-sharded-tests-follow-a-tag.md): Two tests of the engine passed only in the first shard.
 - [shipped-recipes](bug-shipped-recipes.md): Two shipped recipes stopped all traffic, and the unit denied `mincore`.
 - [short-exchange-overflows](bug-short-exchange-overflows.md): An exchange of 5.6 KB counted as over 8 KiB.
+- [simulated-backend-is-back-and-hung](bug-simulated-backend-is-back-and-hung.md): A simulated backend came back from an outage, and still hung.
 - [simulated-disk-never-recovers](bug-simulated-disk-never-recovers.md): A simulated disk that had been full never got its limits back.
 - [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
@@ -719,6 +727,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [together-splits](bug-together-splits.md): Peers that had to be on one backend were split over two.
 - [too-many-named-commits](bug-too-many-named-commits.md): A filling WAL's commits were forgotten beyond 300,000 ranges.
 - [torn-batch-passes-for-a-flipped-length](bug-torn-batch-passes-for-a-flipped-length.md): A torn batch passed for one with a flipped length.
+- [trials-move-an-address-too-often](bug-trials-move-an-address-too-often.md): The new trials moved an address too often.
 - [true-duna-is-dropped](bug-true-duna-is-dropped.md): A true DUNA was dropped while a backend was left.
 - [twin-drains-what-is-spooled](bug-twin-drains-what-is-spooled.md): A twin drained its library while the other twin read the same messages from the spool.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.

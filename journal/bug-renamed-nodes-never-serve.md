@@ -8,7 +8,7 @@
 
 **Fix.** It is ours if the key and both addresses are.
 
-**Open.** A machine's side follows from the order of the names. The outside test of the verdict found that names which sort the other way still stop the pair, and that exchanging them ends the associations (verdicts-5). The side should come from the record's addresses, or the first restart should be refused while the mate serves.
+**Open.** Names that [sort the other way](bug-renamed-nodes-change-sides.md).
 
 **Cost.** None.
 

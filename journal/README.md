@@ -251,12 +251,19 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalls the peers.
+- [empty-table-is-full](bug-empty-table-is-full.md): An empty table is "full".
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-erlang-never-rests](bug-exec-erlang-never-rests.md): An Erlang program never rests.
 - [exec-full-peer-stops-receipts](bug-exec-full-peer-stops-receipts.md): One peer that does not read stops all receipts of `rest`.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
+- [finish-is-forgotten](bug-finish-is-forgotten.md): A rolling restart takes back the 60 s after `Finish`.
+- [fleet-reload-refuses-a-password](bug-fleet-reload-refuses-a-password.md): `fleet reload` cannot change a pair's etcd password.
+- [local-user-locks-out](bug-local-user-locks-out.md): An application's local user can keep a gateway from starting, and a spare from claiming.
+- [lost-claim-blocks-a-spare](bug-lost-claim-blocks-a-spare.md): A spare that once lost a race serves nobody, and says `idle`.
+- [maintenance-on-a-hung-disk](bug-maintenance-on-a-hung-disk.md): `maintenance on` with a hung disk blocks the local commands.
 - [notices-repeat-after-many-boots](bug-notices-repeat-after-many-boots.md): Committed notices come again after many boots.
 - [renamed-nodes-change-sides](bug-renamed-nodes-change-sides.md): Nodes whose new names sort the other way stop the pair.
+- [side-addresses-outlive-a-crash](bug-side-addresses-outlive-a-crash.md): A crashed gateway leaves its side's link and management addresses.
 - [skip-hides-fresh](bug-skip-hides-fresh.md): After `skip`, `Resumed` hides that the state was lost.
 - [trace-keeps-the-folder](bug-trace-keeps-the-folder.md): A replaced machine cannot be cleaned for another pair.
 

@@ -9,7 +9,7 @@ Somebody other than the author read each change against the former test. Changes
 | the simulator's judge of the proxy | `has_refusal_on_its_way` is a new excuse. If a backend has both refused and accepted one dial, its ABORT may end that leg, so the leg may move and a plain peer may end. It is bound to that dial's tag, but not limited in time. |
 | the simulator's site | `HasSpoolToRead` lets a spool of set-aside messages stay, as an operator's business. That hides [engine-4](bug-last-copies-die-with-the-process.md). |
 | `SilentOwner.IsNotHeldUpByAPauseThatNoTwinCouldUse` | It pauses for 19 ms and not 40, [which a twin can use](bug-replaced-twin-reads-on.md). |
-| `tests/client/progress_test.cc` | Its workload changed, and the former case is gone. |
+| `tests/mailbox/progress_test.cc` | Its workload changed, and the former case is gone. |
 | `tests/exec_pair/test_spools.py` | Two exports may fail with "is in the spools". They should be required to. |
 | `tests/exec_pair/aside.py` | Every command is tried again after a change of roles that the logs show, as only the export was. One `feed` in `test_paused_twin.py` was refused as "not the primary" on a host with a load of over 30. Its logs were lost, so the takeover is inferred. Nobody else has read this change. |
 | `tests/exec_pair/conftest.py` | Four tests that skipped themselves on a slow host are staged anew, up to 20 times. A failure in the teardown of a dropped attempt is lost. |

@@ -40,6 +40,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [changed-tests-3.1.0](changed-tests-3.1.0.md): Tests that changed for 3.1.0.
 - [leads-after-3.1.0](leads-after-3.1.0.md): What the fixes of 3.1.0 left undone.
 - [outside-tests-of-3.0.0](outside-tests-of-3.0.0.md): The outside tests of 3.0.0, and of its mends.
+- [cost-of-3.1.0](cost-of-3.1.0.md): What the bug fixes of 3.1.0 cost.
 
 ## The designs of 3.0.0
 

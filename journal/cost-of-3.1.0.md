@@ -63,7 +63,7 @@ The percentages compare medians. Three runs are few: among so many rows, one or 
 - **Peak memory at 600,000 messages/s** rose by 3%, from 273 to 281 MB. At 400,000 the ranges overlap.
 - **The sidecar's CPU** rose by 25% at the highest rate and by 11% at 30,000 messages/s, where the p99 rose by 0.4 ms.
   The highest rate fell by 9%, from 119,496 to 108,740 messages/s. It was lower in each of the three turns, though the ranges overlap. It is still above the target of 100,000.
-  These rows compare `rest` with `answer`, which [was known to cost about a sixth more](../docs/performance.md#the-libraries-and-hitless-exec). That may be all of the difference. The two commits were not run under one contract, so what the fixes cost `hitless exec` is not known.
+  These rows compare `rest` with `answer`, which cost about a sixth more in two rough runs on a busy host. That may be all of the difference. The two commits were not run under one contract, so what the fixes cost `hitless exec` is not known.
 
 ## Within the noise
 

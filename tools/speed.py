@@ -18,7 +18,10 @@ Run it on two builds in turn to compare them. It needs about 24 cores. A trial i
                 all. `,cut` adds a power cut, and `,whole` plays the workload itself. Also with `,shadowing`. It needs
                 about 28 cores. It adds what was carried in and out, in thousands a second and with the two slow
                 seconds at the start. At the full rate it adds each thread's load in percent, and the cores at work
-                on each machine and in the rig, with their time for each message offered, and whether the rig was at a limit
+                on each machine and in the rig, with their time for each message offered, and whether the rig was at a
+                limit. `,hiccup` plays 11 s, and takes 30% of both machines' cores from 4 to 6 s. It adds the longest
+                wait in each second, and the worst association's rank by traffic. It fails if a message then waits over
+                1.2 s, or over 0.5 s from 9 s on
 """
 
 import argparse
@@ -32,6 +35,7 @@ import tomllib
 from pathlib import Path
 
 import core_time
+import hiccup
 import phases
 import rig_load
 import thread_loads
@@ -43,7 +47,7 @@ from hitless_drill.subjects.configuration import toml_text  # noqa: E402
 TIMEOUT_S = 45
 WITNESSES = 6
 CROWD_ON_TWO_CORES = "--cores 2 --associations 7000 --peers 24 --workers 2 --seconds 4"
-OF_WORKLOAD = ("ip", "shadowing", "cut", "whole")  # The other variants are options of the drill.
+OF_WORKLOAD = ("ip", "shadowing", "cut", "whole", "hiccup")  # The other variants are options of the drill.
 RAMP = [[0, 0.5, 0.2]]  # A load that comes on all at once would be the p99 of so short a run.
 
 
@@ -77,7 +81,7 @@ def ten_pairs(in_all, variants):
     if "cut" in variants:
         workload |= {"duration_s": 10, "fault": [workload["fault"][0] | {"at_s": 5.5, "for_s": 1.5}]}
     elif "whole" not in variants:
-        workload["duration_s"] = 7
+        workload["duration_s"] = hiccup.DURATION_S if "hiccup" in variants else 7
         del workload["fault"], workload["expect"]
     return workload
 
@@ -127,19 +131,21 @@ def carried(report):
     )
 
 
-def watch_threads(drill, status, per_s, options):
+def watch_threads(drill, status, per_s, has_hiccup, options):
     """The drill makes the file `status` as its load begins."""
     while drill.poll() is None and not status.exists():
         time.sleep(0.01)
     begin_s, end_s = options.watch
     begin_at, threads = time.monotonic() + begin_s, thread_loads.threads_of(drill.pid)
+    cores = {name: thread_loads.cores_of(threads, name) for name in "ab"}
+    if has_hiccup:
+        hiccup.start(cores["a"] | cores["b"])
     time.sleep(max(0, begin_at - time.monotonic()))
     files = {name: (options.keep or status.parent) / f"{name}.perf" for name in options.profile}
     recorders = [
         thread_loads.start_profile([each for each in threads if each.name == name], end_s - begin_s, file)
         for name, file in files.items()
     ]
-    cores = {name: thread_loads.cores_of(threads, name) for name in "ab"}
     cores["rig"] = os.sched_getaffinity(0) - cores["a"] - cores["b"]
     stacks = {name: (options.keep or status.parent) / f"{name}.perf" for name in ("ab" if options.table else "")}
     recorders += [core_time.start(cores[name], end_s - begin_s, file) for name, file in stacks.items()]
@@ -186,18 +192,20 @@ def play(trial, options, folder):
     command += ["--lean", WITNESSES] if kind in ("steady", "struck") else []
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
     run = (options.keep or folder) / trial
-    command += ["--keep", run] if options.keep or options.table else []
+    command += ["--keep", run] if options.keep or options.table or "hiccup" in variants else []
     command += ["--lean", options.real_peers] if kind == "ten" else []
     is_watched = kind in ("ten", "proxy") and "baseline" not in variants
     command += ["--status", folder / "status"] if is_watched else []
     with open(folder / "output", "w") as output:
         drill = subprocess.Popen(list(map(str, command)), stdout=output, stderr=subprocess.STDOUT)
-    threads = watch_threads(drill, folder / "status", 1000 * int(thousands), options) if is_watched else ""
+    per_s, has_hiccup = 1000 * int(thousands or 0), "hiccup" in variants
+    threads = watch_threads(drill, folder / "status", per_s, has_hiccup, options) if is_watched else ""
     line = f"exit {drill.wait()} "
     judged = json.loads(report.read_text()) if report.exists() else {}
     if "by_direction" not in judged:
         return line + repr((folder / "output").read_text()[-100:]) + threads
     line += summary(judged) + (carried(judged) if kind == "ten" else "") + threads
+    line += f"\n  {hiccup.judge(run)}" if has_hiccup else ""
     return line + (f"\n  {phases.describe(run)}" if options.table else "")
 
 

@@ -26,7 +26,7 @@ void Instance::BeginAnew() {
     open.done("the primary has changed meanwhile, so the command may not have taken effect");
   pool_.reset();
   for (size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) HangUp(endpoint);
-  core_.emplace(options_, static_cast<client::Transport&>(*this), random_);
+  core_.emplace(options_, static_cast<client::Transport&>(*this), random_, client::Core::Place::kInside);
 }
 
 Instant Instance::Turn(Instant now, int64_t time, bool is_beside_primary, FormatLevel format) {
@@ -38,7 +38,7 @@ Instant Instance::Turn(Instant now, int64_t time, bool is_beside_primary, Format
 
   core_->WatchSilence(now);
   Instant due = kNever;
-  if (!Receive(time) || !Work(time, due)) BeginAnew();
+  if (core_->IsStranded(now) || !Receive(time) || !Work(time, due)) BeginAnew();
   const Instant flush_due = core_->Flush(now);
   if (core_->readable() && !(pool_ && pool_->is_held_up())) return now;
   return std::min(flush_due, due == kNever ? kNever : now + (due - awake_));
@@ -77,15 +77,15 @@ bool Instance::Work(int64_t time, Instant& due) {
   if (!pool_) return true;
   std::erase_if(commands_, [&](OpenCommand& open) {
     const std::optional<std::string> objection =
-        open.commit == 0 && may_change ? pool_->Execute(open.command) : std::nullopt;
-    const bool is_done = objection || (open.commit != 0 && core_->Acceptance(open.commit) == client::Status::kOk);
+        open.verify == 0 && may_change ? pool_->Execute(open.command) : std::nullopt;
+    const bool is_done = objection || (open.verify != 0 && core_->IsVerified(open.verify));
     if (is_done) open.done(objection);
     return is_done;
   });
 
   const client::Result result = pool_->Step(awake_, time, due);
   for (OpenCommand& open : commands_) {
-    if (open.commit == 0 && may_change && !pool_->is_held_up()) open.commit = pool_->last_commit();
+    if (open.verify == 0 && may_change && !pool_->is_held_up()) open.verify = core_->Verify();
   }
   // A small disk lowers the table's limit. The next ownership holds fewer messages, and lets the others wait.
   constexpr size_t kLeastTableLimit = kMiB;

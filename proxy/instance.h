@@ -10,8 +10,9 @@ namespace hitless::proxy {
 // standby therefore talks to its own gateway alone, and bids the moment that this serves. The one at work also keeps a
 // connection to the standby, which so learns at once that it has gone.
 //
-// Whenever an ownership ends, the instance forgets all and connects anew, as a process that has crashed would. So
-// there is only one way to recover, and every takeover tries it.
+// It is inside its gateway's gate, and so learns of facts before they are committed. Whenever an ownership or that
+// gateway's term ends, the instance forgets all and connects anew, as a process that has crashed would. So there is
+// only one way to recover, and every takeover tries it.
 class Instance final : private client::Transport {
  public:
   // `endpoints` are this machine's gateway and, in a pair, its mate's. The host tells `core()` of their connections.
@@ -36,7 +37,7 @@ class Instance final : private client::Transport {
   struct OpenCommand {
     Command command;
     Done done;
-    client::Ticket commit = 0;
+    uint64_t verify = 0;  // which follows its commit
   };
 
   void Dial(size_t endpoint) override;

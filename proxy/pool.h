@@ -33,7 +33,6 @@ class Pool {
   client::Result Step(Instant now, int64_t time, Instant& due);
   bool is_held_up() const { return is_held_up_; }  // The library has no room for the last commit.
 
-  client::Ticket last_commit() const { return batch_.last_commit(); }
   size_t table_used() const { return budget_.used; }
   bool is_at_rest() const;
   Status status() const;

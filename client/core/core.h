@@ -17,8 +17,13 @@ namespace hitless::client {
 // never wait. After any call, or round of calls, and at the deadline that it returns, call Flush.
 class Core {
  public:
+  enum class Place : uint8_t {
+    kOutside,
+    kInside,  // the process of the first endpoint, as in frame::Hello
+  };
+
   // Of the options, the endpoints are only counted and quoted, the files are not used, and the pair must be named.
-  Core(Options options, Transport& transport, Random& random);
+  Core(Options options, Transport& transport, Random& random, Place place = Place::kOutside);
   Core(const Core&) = delete;
 
   void OnConnected(Instant now, size_t endpoint);
@@ -26,6 +31,9 @@ class Core {
   void OnClosed(Instant now, size_t endpoint);
   void OnRefused(Instant now, size_t endpoint, const std::string& reason);  // closed, for a reason worth reporting
   Instant Flush(Instant now);
+  // One that is inside knows facts that its gateway's successor may lack. Once it could turn to a successor, it must be
+  // destroyed without another Flush.
+  bool IsStranded(Instant now) const { return current_ && current_->IsStranded(now, links_); }
 
   // Call it before Receive and ReadSpool. The process may have been paused since its last call.
   void WatchSilence(Instant now);
@@ -53,6 +61,9 @@ class Core {
   uint64_t SetAside(ByteView change) { return aside_.Add(change, links_); }
   Status SetAsideOutcome(uint64_t number) const { return aside_.StatusOf(number); }
   Result Mark();
+  // For one that is inside, whose requests are accepted before they are safe. Those so far are safe once the number is.
+  uint64_t Verify() { return current_->Verify(); }
+  bool IsVerified(uint64_t number) const { return current_->IsVerified(number); }
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
   // These let the gateway tell an orderly end from a crash, which counts against the messages in hand.
   void OnFinished();

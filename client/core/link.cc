@@ -2,8 +2,12 @@
 
 namespace hitless::client {
 
-Link::Link(const Options& options, size_t endpoint, Transport& transport)
-    : options_(options), endpoint_(endpoint), transport_(transport), local_(IsLocal(options.endpoints[endpoint])) {}
+Link::Link(const Options& options, size_t endpoint, Transport& transport, bool is_inside)
+    : options_(options),
+      endpoint_(endpoint),
+      transport_(transport),
+      local_(IsLocal(options.endpoints[endpoint])),
+      is_inside_(is_inside) {}
 
 void Link::OnConnected(Instant now) {
   state_ = State::kOpen;
@@ -11,7 +15,9 @@ void Link::OnConnected(Instant now) {
   announced_ = {};
   claimed_ = {};
   frames_ = RecordStream(frame::kMaxSize);
-  AppendRecord(output_, frame::Hello{.application = options_.application, .revision = frame::kRevision});
+  AppendRecord(
+      output_,
+      frame::Hello{.application = options_.application, .revision = frame::kRevision, .is_inside = is_inside_});
 }
 
 void Link::OnClosed(Instant now, Duration redial_after) {

@@ -20,7 +20,7 @@ class Link {
     friend bool operator==(const Presence&, const Presence&) = default;
   };
 
-  Link(const Options& options, size_t endpoint, Transport& transport);
+  Link(const Options& options, size_t endpoint, Transport& transport, bool is_inside);
 
   void OnConnected(Instant now);
   void OnClosed(Instant now, Duration redial_after);
@@ -33,6 +33,7 @@ class Link {
   // An attachment holds for one term of one connection; this changes whenever either does.
   uint64_t generation() const { return generation_; }
   uint64_t connection() const { return closures_; }  // changes only with the connection
+  bool is_inside() const { return is_inside_; }      // as in frame::Hello
   const frame::Role& role() const { return role_; }
   void OnRole(const frame::Role& role);
   bool Serves(const Lineage& lineage) const { return role_.serving && role_.lineage == lineage; }
@@ -63,6 +64,7 @@ class Link {
   size_t endpoint_;
   Transport& transport_;
   bool local_;  // over a Unix socket, whose far end cannot vanish without a word
+  bool is_inside_;
   State state_ = State::kClosed;
   Instant dial_at_ = kLongAgo;
   Instant last_heard_ = kLongAgo;

@@ -1,6 +1,7 @@
 #include "mailbox/attachment.h"
 
 #include "base/codec.h"
+#include "mailbox/connections.h"
 #include "mailbox/vouchers.h"
 #include "sctp/state/store.h"
 
@@ -66,7 +67,7 @@ Duration Attachment::IdleFor(Instant now) {
 Instant Attachment::Flush(Instant now) {
   output_.clear();
   const Instant deadline = Report(now, output_);
-  if (!output_.empty()) line_.outbox.Send(line_.id, output_);
+  if (!output_.empty()) line_.Send(output_);
   return deadline;
 }
 
@@ -77,7 +78,7 @@ Instant Attachment::Report(Instant now, ByteBuffer& out) {
   if (welcomes) Welcome(out);
   if (!welcomed_) {
     roll_call_unread_ += out.size();
-    roll_call_mark_ = line_.outbox.Mark();
+    roll_call_mark_ = line_.Mark();
     return now;
   }
 
@@ -97,7 +98,8 @@ Instant Attachment::Report(Instant now, ByteBuffer& out) {
   if (const auto verify = std::exchange(to_verify_, std::nullopt)) {
     // This fact changes nothing. But the answer now waits for the standby, which a deposed primary no longer has.
     service_.recorder.Record(Offered{application_, mailbox_.position().offered});
-    AppendRecord(out, frame::Verified{verify->number, line_.outbox.may_be_superseded()});
+    const frame::Verified verified{verify->number, line_.outbox.may_be_superseded()};
+    line_.is_inside ? line_.outbox.Send(line_.id, EncodeFrame(verified)) : AppendRecord(out, verified);
   }
   if (offered || !out.empty() || now >= last_output_ + kConfirmationDelay) {
     for (const frame::Confirmed& confirmed : confirmed_) AppendRecord(out, confirmed);
@@ -208,7 +210,7 @@ bool Attachment::OfferMore() {
                                            std::max(delivered_, position.committed) + offers_ahead_});
   if (credit_ <= 0 || through <= (offers_.empty() ? passed_ : offers_.back().through)) return false;
   if (through > position.offered) service_.recorder.Record(Offered{application_, through});
-  offers_.push_back({line_.outbox.Mark(), through});
+  offers_.push_back({line_.Mark(), through});
   return true;
 }
 

@@ -11,9 +11,18 @@
 namespace hitless::mailbox {
 
 // The way to one connection.
+//
+// The gateway's own proxy is *inside* the gate: it acts only by requests to this log, whose output waits for every
+// earlier fact. So its messages wait for one commit in place of two. See journal/proxy-inside-the-gate.md.
 struct Line {
   Outbox& outbox;
   ConnectionId id;
+  bool is_inside = false;
+
+  void Send(ByteView whole_frames) const {
+    is_inside ? outbox.SendNow(id, whole_frames) : outbox.Send(id, whole_frames);
+  }
+  GateMark Mark() const { return is_inside ? outbox.passed() : outbox.Mark(); }
 };
 
 // A mailbox's owner or worker, while this node serves it on one connection. Nothing here needs to survive a takeover.

@@ -12,6 +12,7 @@ struct Connection {
   ConnectionId id;
   std::string application;  // until it is greeted, the name that the host authenticated
   bool greeted = false;
+  bool is_inside = false;  // as in Line
   Instant greeted_at = kLongAgo;
   FrameReader reader;  // unless the host has its own
 
@@ -33,6 +34,7 @@ struct Connection {
   std::optional<frame::Attach> candidacy;
   std::optional<Attachment> attachment;
 
+  Line LineThrough(Outbox& outbox) const { return {outbox, id, is_inside}; }
   void OnPing(const frame::Ping& ping) {
     occupation = ping.occupation;
     outlived = ping.outlived;

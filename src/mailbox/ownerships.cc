@@ -84,7 +84,7 @@ void Ownerships::Begin(Connection& connection, const frame::Attach& attach, Shar
   crashes_.NoteReturn(connection);
   connection.attachment.emplace(service_, config_, connection.application, attach, share, predecessor,
                                 preloads_.FeedFor(connection, attach, share), send_memory_,
-                                Line{outbox_, connection.id}, counters_);
+                                connection.LineThrough(outbox_), counters_);
 }
 
 void Ownerships::Depose(Connection& connection, Ending ending, bool until_it_receives) {

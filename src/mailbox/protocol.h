@@ -76,9 +76,10 @@ struct Hello {
   uint16_t version = kVersion;
   std::string application;
   uint8_t revision = kRevision;
+  bool is_inside = false;  // It is the proxy of this very process. See Line.
   static void Fields(auto& self, auto&& visit) {
     if constexpr (requires { self.revision = 0; }) self.revision = 0;  // Version 1.0.0 sends none.
-    visit(self.magic, self.version, self.application, Appended(self.revision));
+    visit(self.magic, self.version, self.application, Appended(self.revision), Appended(self.is_inside));
   }
 };
 

@@ -300,6 +300,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
                    "the application's library, or its `hitless exec`, is older than 3.0.0; upgrade it"};
   }
   connection.greeted = true;
+  connection.is_inside = hello.is_inside && config_.pools.contains(hello.application);
   absences_.OnHeard(connection.application);
   connection.greeted_at = connection.last_heard;
   Announce(connection);
@@ -534,7 +535,8 @@ Instant Server::Flush(Instant now) {
   }
   for (const auto& [id, connection] : connections_) {
     if (const auto inquiry = std::exchange(connection->inquiry, std::nullopt))
-      outbox_.Send(id, EncodeFrame(AnswerInquiry(serving_->service, connection->application, *inquiry)));
+      connection->LineThrough(outbox_).Send(
+          EncodeFrame(AnswerInquiry(serving_->service, connection->application, *inquiry)));
     if (connection->candidacy) deadline = std::min(deadline, serving_->seats.ConsiderCandidate(now, *connection));
     if (!connection->attachment) continue;
     connection->attachment->OfferAtMost(serving_->orders[connection->application].offers_ahead());

@@ -1,4 +1,4 @@
-hitless_unit_tests(proxy hitless_proxy)
+hitless_unit_tests(proxy hitless_proxy mailbox_test_support)
 
 add_test(NAME proxy_servers
   COMMAND ${HITLESS_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/servers.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -4,7 +4,7 @@
 
 namespace hitless::proxy {
 
-// One machine's proxy for one pool: an ordinary application, whose twin is on the other machine.
+// One machine's proxy for one pool: an application whose twin is on the other machine.
 //
 // It is at work only beside the primary, so that no message crosses the management network. The twin beside the
 // standby therefore talks to its own gateway alone, and bids the moment that this serves. The one at work also keeps a

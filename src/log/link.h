@@ -126,10 +126,18 @@ struct Refusal {
   static void Fields(auto& self, auto&& visit) { visit(self.init); }
 };
 
+// From FormatLevel::k3_1 on, this takes the place of many Emit. They are routine SACKs, as in one sctp::PacketList.
+struct Sacks {
+  static constexpr uint8_t kType = 14;
+  Epoch epoch;
+  std::vector<sctp::Datagram> datagrams;
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.datagrams); }
+};
+
 // Types 9 and 10 are no longer used.
-using Message =
-    std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk, Relays, Refusal>;
-inline constexpr uint8_t kLastType = Refusal::kType;
+using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, OnDisk, Relays,
+                             Refusal, Sacks>;
+inline constexpr uint8_t kLastType = Sacks::kType;
 
 }  // namespace link
 

@@ -50,6 +50,7 @@ void Egress::Transmit(sctp::Datagram datagram) {
 // Only a heavy load makes lists. They would add half to the log's one stream, so they leave from here wherever they
 // may. That takes evidence that this machine reaches their peers: an answer from each, and no probe to the contrary.
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
+  if (packets->may_wait && !IsOwn(packets->local) && MateSendsSacks() && SendSacksByMate(*packets)) return;
   const bool reaches_peers = !packets->is_untried && ReachesPeers();
   const bool needs_mate = !MaySendAsMate() || (MateServes() && !reaches_peers);
   if (IsOwn(packets->local) ? !HasDetours() : !needs_mate) return context_.environment.SendPackets(packets);
@@ -74,6 +75,21 @@ bool Egress::SendByMate(const sctp::Datagram& datagram) {
   return true;
 }
 
+bool Egress::SendSacksByMate(const sctp::PacketList& sacks) {
+  if (!context_.link.Offer(mate_->session()->connection, link::Sacks{epoch_, sacks.datagrams})) return false;
+  context_.counters.packets_sent_through_mate += sacks.datagrams.size();
+  mate_->link_gauge().OnPacketSent(sacks.size);
+  return true;
+}
+
+// They are a third of the packets and a twentieth of their bytes, and no message waits for one that is lost. With
+// shadowing the standby has every packet to read, and takes a SACK for a sign that we cannot hear its peer.
+bool Egress::MateSendsSacks() const {
+  if (!MateServes() || context_.mate.format() < FormatLevel::k3_1 || context_.steering.shadows()) return false;
+  return context_.mate.node_status().keeps_up && context_.verdict.in_sync() && !WasLinkTheLimit() &&
+         context_.verdict.ReachesAllPeers(Other(context_.config.pair.side));
+}
+
 bool Egress::ReachesPeers() const {
   return context_.verdict.ReachesAllPeers(context_.config.pair.side) && !context_.peers.MayMissWalledPeers();
 }
@@ -84,8 +100,11 @@ bool Egress::MaySendAsMate() const {
 
 // The log needs all of a link that has lately been the limit, and with adoption the packets can do without it.
 bool Egress::SparesLink() const {
+  return context_.config.pair.adoption && mate_ && ReachesPeers() && WasLinkTheLimit();
+}
+
+bool Egress::WasLinkTheLimit() const {
   constexpr Duration kLately = 10s;
-  if (!context_.config.pair.adoption || !mate_ || !ReachesPeers()) return false;
   const flow::LinkGauge& link = mate_->link_gauge();
   return link.pressed_for() > 0s || context_.watch.AwakeSince(link.lasted_until()) < kLately;
 }

@@ -22,6 +22,8 @@ class Egress {
 
   // Whether the mate can send from its own address for us.
   bool MateServes() const;
+  // Whether it should send the routine SACKs of a heavy load; see journal/standby-sends-sacks.md.
+  bool MateSendsSacks() const;
   bool IsMateCutOff() const;
   bool IsOwn(const IpAddress& address) const;
 
@@ -37,7 +39,9 @@ class Egress {
   bool HasDetours() const;
   bool TakesDetour(const sctp::Datagram& datagram);
   bool SendByMate(const sctp::Datagram& datagram);
+  bool SendSacksByMate(const sctp::PacketList& sacks);
   bool ReachesPeers() const;
+  bool WasLinkTheLimit() const;
   bool SparesLink() const;
   bool MaySendAsMate() const;
 

@@ -170,6 +170,7 @@ Instant Primary::FlushEngine() {
   if (std::exchange(mate_was_cut_off_, egress_.IsMateCutOff()) && !mate_was_cut_off_)
     engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), egress_.MateServes());
+  engine_->SetMateSendsSacks(engine_->deals() && egress_.MateSendsSacks());
   engine_->SetHoldsMatesAddress(context_.watch.now(), context_.steering.Holds(Other(context_.config.pair.side)));
   engine_->SetHasStandby(!rules().WhyUnprotected());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());

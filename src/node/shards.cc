@@ -32,26 +32,23 @@ void Shards::Join(size_t shard, const SharedBytes& facts) {
 void Shards::Sink::Send(const sctp::Datagram& datagram) {
   if (datagram.mtu != 0 || datagram.perishable || !outputs_.empty())
     return AppendRecord(outputs_, replication::OutputOf(datagram, watch_.now()));
-  sctp::Datagram listed = datagram;
-  uint8_t* const copy = Extend(listed_bytes_, datagram.packet.size());
-  std::memcpy(copy, datagram.packet.data(), datagram.packet.size());
-  listed.packet = {copy, datagram.packet.size()};
-  ListFor(datagram).Add(listed);
+  ListFor(datagram).AddCopy(datagram, listed_bytes_);
 }
 
 sctp::PacketList& Shards::Sink::ListFor(const sctp::Datagram& datagram) {
   constexpr size_t kUsualPackets = 96;  // A larger block would take the allocator's slow way.
   const sctp::Route& route = datagram.route;
   for (const auto& list : lists_) {
-    if (list->local == route.local && list->transport == route.transport && list->is_untried == datagram.is_untried)
+    if (list->may_wait == datagram.may_wait && list->local == route.local && list->transport == route.transport &&
+        list->is_untried == datagram.is_untried)
       return *list;
   }
   sctp::PacketList& list = *lists_.emplace_back(std::make_shared<sctp::PacketList>());
   list.local = route.local;
   list.transport = route.transport;
   list.is_untried = datagram.is_untried;
-  list.datagrams.reserve(kUsualPackets);
-  list.peer_queues.reserve(kUsualPackets);
+  list.may_wait = datagram.may_wait;
+  list.Reserve(kUsualPackets);
   return list;
 }
 
@@ -74,6 +71,8 @@ void Shards::Sink::Join() {
   earlier_turns_.clear();
   for_earlier_turns_.clear();
   const SharedBytes bytes = listed_bytes_.Take();
+  // A routine SACK is the last that its association makes in a turn, and must not overtake an earlier one.
+  std::ranges::partition(lists_, [](const auto& list) { return !list->may_wait; });
   for (auto& list : lists_) {
     list->bytes = bytes;
     gate_.HoldList(std::move(list));

@@ -194,6 +194,20 @@ void Standby::Forward(const link::Emit& emit) {
   if (context_.steering.shadows()) overhearing_.OnForwarded(context_.watch.now(), datagram);
 }
 
+void Standby::Forward(const link::Sacks& sacks) {
+  if (sacks.epoch != term_.epoch || handed_over_ || sacks.datagrams.empty()) return;
+  const auto list = std::make_shared<sctp::PacketList>();
+  list->local = sacks.datagrams.front().route.local;
+  list->transport = sacks.datagrams.front().route.transport;
+  list->Reserve(sacks.datagrams.size());
+  for (sctp::Datagram datagram : sacks.datagrams) {
+    datagram.hop_limit = HopLimitOfForwarded(sacks.epoch);
+    list->AddCopy(datagram, forwarded_);
+  }
+  list->bytes = forwarded_.Take();
+  context_.environment.SendPackets(list);
+}
+
 void Standby::TrimTail() {
   const AwakeTime awake = context_.watch.awake();
   if (!linked() || !context_.mate.node_status().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
@@ -303,6 +317,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
                  [&](const link::Facts& batch) { sound = Apply(batch); },
                  [&](const link::OnDisk& report) { disk_.OnReport(report); },
                  [&](const link::Emit& emit) { Forward(emit); },
+                 [&](const link::Sacks& sacks) { Forward(sacks); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
                    if (sound) context_.membership.OnHandedOver(hand_over.reading);

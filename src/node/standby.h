@@ -34,6 +34,7 @@ class Standby final : public Work {
   Instant EndTurn() override;
   PacketQueue TakeMissed() override;
   pair::Progress progress() const override;
+  void FillIn(pair::NodeStatus& status) const override { status.keeps_up = !context_.load.is_late(); }
   void FillIn(Status& status) const override { status.offenders = shares_.offenders(); }
 
   // Whether DATA that reaches this machine would be served.
@@ -75,6 +76,7 @@ class Standby final : public Work {
   void Relay(const sctp::Datagram& datagram, bool answered);
   void SendRelays();
   void Forward(const link::Emit& emit);
+  void Forward(const link::Sacks& sacks);
   void TrimTail();
   // Returns whether there are more to relay at once.
   bool RelayMissed();
@@ -141,6 +143,7 @@ class Standby final : public Work {
   Bytes answer_;
   SharedBytes relays_;  // of this turn
   size_t relay_count_ = 0;
+  SharedBytes forwarded_;  // only its room
 };
 
 }  // namespace hitless::node

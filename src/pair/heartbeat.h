@@ -63,7 +63,7 @@ struct NodeStatus {
 
   Processor processor = Processor::kBusy;
   bool overdrawn = false;      // a primary that holds more than a limit which has been lowered
-  bool keeps_up = false;       // a primary that is getting peers' packets, and has none waiting
+  bool keeps_up = false;       // It has no packets waiting. A primary must also be getting the peers'.
   bool speaks = false;         // its fence is open
   bool lends_address = false;  // a primary that could adopt the standby's address leaves it to the standby
   bool holds_own_address = false;

@@ -215,6 +215,8 @@ void Engine::SetMateServes(Instant now, bool serves) {
   parts_->OnMatesAddressMoved(now);
 }
 
+void Engine::SetMateSendsSacks(bool sends) { parts_->common.mate_sends_sacks = sends; }
+
 void Engine::SetHoldsMatesAddress(Instant now, bool holds) {
   Common& common = parts_->common;
   const bool changed = std::exchange(common.holds_mates_address, holds) != holds;

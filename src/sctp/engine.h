@@ -97,6 +97,8 @@ class Engine {
   void ExtendSackDelay(Duration extra);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
+  // Whether the mate has time to send the routine SACKs that go alone, which then take a path from its address.
+  void SetMateSendsSacks(bool sends);
   // Whether this machine can send from the mate's address itself.
   void SetHoldsMatesAddress(Instant now, bool holds);
   // Whether a crash would be hitless.

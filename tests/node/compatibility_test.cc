@@ -48,7 +48,8 @@ TEST(Compatibility, FactsOfMailboxesNeedNoMoreThanEarlierBuildsWrite) {
 TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(
       kLeastSizes<link::Message>,
-      (LeastSizes{{1, 34}, {2, 16}, {3, 12}, {4, 42}, {5, 44}, {6, 25}, {7, 4}, {8, 5}, {11, 30}, {12, 4}, {13, 8}}));
+      (LeastSizes{
+          {1, 34}, {2, 16}, {3, 12}, {4, 42}, {5, 44}, {6, 25}, {7, 4}, {8, 5}, {11, 30}, {12, 4}, {13, 8}, {14, 8}}));
 }
 
 // As 2.0.1 has it.

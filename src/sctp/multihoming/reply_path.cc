@@ -3,6 +3,30 @@
 #include <absl/algorithm/container.h>
 
 namespace hitless::sctp {
+namespace {
+
+bool IsFlawless(const Paths& paths, const Path& path) {
+  return path.errors == 0 && path.other_losses == 0 && !path.doubted() && paths.IsUsable(path) &&
+         HasWorked(paths.tcb(), path);
+}
+
+const Path& CheapestInPlaceOf(const Paths& paths, const Path& chosen, ReplyPath::Saving saving) {
+  const auto will_do = [&](const Path& path) {
+    return path.destination == chosen.destination && IsFlawless(paths, path);
+  };
+  if (saving == ReplyPath::Saving::kWithData) {
+    const Path& best = paths.Best();
+    return &best == &chosen || will_do(best) ? best : chosen;
+  }
+  if (saving == ReplyPath::Saving::kByMate && paths.steady() && paths.IsOwn(chosen)) {
+    for (const Path& path : paths.all()) {
+      if (!paths.IsOwn(path) && will_do(path)) return path;
+    }
+  }
+  return chosen;
+}
+
+}  // namespace
 
 void ReplyPath::OnData(Paths& paths, const Incoming& incoming, bool duplicate, Instant now) {
   using enum Path::Suspicion;
@@ -55,11 +79,12 @@ const Path& ReplyPath::Choose(const Paths& paths, Instant now) const {
   return *std::ranges::min_element(paths.all(), {}, rank);
 }
 
-const Path& ReplyPath::Take(const Paths& paths, Instant now) {
-  const Path& path = Choose(paths, now);
-  last_was_diverted_ = !came_.AreOf(path) && absl::c_any_of(paths.all(), [&](const Path& other) {
+const Path& ReplyPath::Take(const Paths& paths, Instant now, Saving saving) {
+  const Path& chosen = Choose(paths, now);
+  last_was_diverted_ = !came_.AreOf(chosen) && absl::c_any_of(paths.all(), [&](const Path& other) {
     return came_.AreOf(other) && (other.doubted() || other.errors > 0);
   });
+  const Path& path = CheapestInPlaceOf(paths, chosen, saving);
   last_taken_ = {path.local, path.destination};
   return path;
 }

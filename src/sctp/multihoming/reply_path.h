@@ -20,8 +20,10 @@ class ReplyPath {
   }
   uint8_t came_to() const { return came_.local; }  // the index of our address
   const Path& Choose(const Paths& paths, Instant now) const;
-  // The same, for a SACK that is about to be sent.
-  const Path& Take(const Paths& paths, Instant now);
+  // The same, for a SACK that is about to be sent. It takes another path to that address if that is flawless, and
+  // spares this machine a packet.
+  enum class Saving : uint8_t { kNone, kWithData, kByMate };
+  const Path& Take(const Paths& paths, Instant now, Saving saving = Saving::kNone);
   // The last SACK was diverted, or its path has failed or left with the mate. Another would be chosen now, so it may
   // have been lost.
   bool HasSecondThoughts(const Paths& paths, Instant now) const;

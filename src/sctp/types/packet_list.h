@@ -28,9 +28,22 @@ struct PacketList {
     size += sizeof datagram + datagram.packet.size();
   }
 
+  // `room` must become `bytes`, or a part of that.
+  void AddCopy(Datagram datagram, SharedBytes& room) {
+    uint8_t* const copy = Extend(room, datagram.packet.size());
+    std::memcpy(copy, datagram.packet.data(), datagram.packet.size());
+    datagram.packet = {copy, datagram.packet.size()};
+    Add(datagram);
+  }
+  void Reserve(size_t packets) {
+    datagrams.reserve(packets);
+    peer_queues.reserve(packets);
+  }
+
   IpAddress local;
   Transport transport = Transport::kUdp;
-  bool is_untried = false;  // as in each of them
+  bool is_untried = false;  // These two are as in each of them.
+  bool may_wait = false;
   std::vector<Datagram> datagrams;
   std::vector<uint8_t> peer_queues;  // of each, so that a sending thread reads only its own
   std::array<uint32_t, kPeerQueues> count_by_peer_queue{};

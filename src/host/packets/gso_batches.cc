@@ -47,7 +47,7 @@ size_t LengthOfGsoBatch(Packets packets) {
 // What a GSO batch's message header points to, but for the packets.
 class MessageHeader {
  public:
-  msghdr Describe(const OutgoingPacket& first, std::span<iovec> packets) {
+  msghdr Describe(const OutgoingPacket& first, std::span<iovec> packets, uint32_t mark_of_socket) {
     const sctp::Datagram& envelope = first.datagram;
     const sctp::Route& route = envelope.route;
     destination_ = {route.remote, IsOverUdp(&first) ? route.remote_udp_port : uint16_t{0}};
@@ -56,7 +56,7 @@ class MessageHeader {
                      .msg_iov = packets.data(),
                      .msg_iovlen = packets.size(),
                      .msg_control = control_.data()};
-    if (first.mark != 0) Add(header, SOL_SOCKET, SO_MARK, first.mark);
+    if (first.mark != mark_of_socket) Add(header, SOL_SOCKET, SO_MARK, first.mark);
     const bool ipv4 = destination_.family() == AF_INET;
     const int ip = ipv4 ? SOL_IP : SOL_IPV6;
     if (envelope.dscp != 0) Add(header, ip, ipv4 ? IP_TOS : IPV6_TCLASS, envelope.dscp << 2);
@@ -78,7 +78,8 @@ class MessageHeader {
 };
 
 // One system call. Returns how many packets the kernel took; if none, errno says why.
-size_t HandToKernel(Packets packets, bool in_gso_batches, const std::function<bool()>& too_late) {
+size_t HandToKernel(Packets packets, bool in_gso_batches, const std::function<bool()>& too_late,
+                    uint32_t mark_of_socket) {
   std::array<iovec, kMaxPacketsAtOnce> contents;
   std::array<MessageHeader, kMaxPacketsAtOnce> message_headers;
   std::array<mmsghdr, kMaxPacketsAtOnce> headers;
@@ -90,7 +91,7 @@ size_t HandToKernel(Packets packets, bool in_gso_batches, const std::function<bo
   for (size_t at = 0; at < packets.size(); ++gso_batches) {
     const size_t length = in_gso_batches ? LengthOfGsoBatch(packets.subspan(at)) : 1;
     headers[gso_batches].msg_hdr =
-        message_headers[gso_batches].Describe(*packets[at], std::span(contents).subspan(at, length));
+        message_headers[gso_batches].Describe(*packets[at], std::span(contents).subspan(at, length), mark_of_socket);
     at += length;
   }
   if (too_late()) return packets.size();
@@ -131,7 +132,8 @@ void SortForGsoBatches(std::span<const OutgoingPacket*> packets) {
   for (size_t index = 0; index < packets.size(); ++index) packets[index] = unsorted[places[index] & UINT8_MAX];
 }
 
-SendOutcome SendSome(Packets packets, bool in_gso_batches, const std::function<bool()>& too_late) {
+SendOutcome SendSome(Packets packets, bool in_gso_batches, const std::function<bool()>& too_late,
+                     uint32_t mark_of_socket) {
   size_t count = 0;
   while (count < std::min(packets.size(), kMaxPacketsAtOnce) && packets[count]->socket == packets[0]->socket &&
          packets[count]->opening == packets[0]->opening) {
@@ -142,7 +144,7 @@ SendOutcome SendSome(Packets packets, bool in_gso_batches, const std::function<b
   SendOutcome outcome{.taken = left.size()};
   // A GSO batch is refused on a narrow path, where its packets need fragmenting, and by some cards.
   while (!left.empty()) {
-    size_t taken = HandToKernel(left, in_gso_batches, too_late);
+    size_t taken = HandToKernel(left, in_gso_batches, too_late, mark_of_socket);
     if (taken == 0 && !std::exchange(in_gso_batches, false)) {
       if (const int error = errno; IsWorthReporting(left.front()->datagram, error)) {
         outcome = {outcome.taken, outcome.lost + 1, error, left.front()->datagram.route};

@@ -9,8 +9,9 @@ namespace hitless::host {
 struct OutgoingPacket {
   sctp::Datagram datagram;
   int socket = -1;
-  uint32_t mark = 0;     // SO_MARK; zero for none
-  uint32_t opening = 0;  // of the fence, under which it was queued
+  uint32_t mark = 0;         // SO_MARK; zero for none
+  uint32_t opening = 0;      // of the fence, under which it was queued
+  bool owns_socket = false;  // Only its queue sends from that, so the mark may be set there.
 };
 
 struct SendOutcome {
@@ -34,6 +35,6 @@ void SortForGsoBatches(std::span<const OutgoingPacket*> packets);
 //
 // They are thrown away if `too_late` says so. It is asked at the last moment, as a process may be frozen anywhere.
 SendOutcome SendSome(std::span<const OutgoingPacket* const> packets, bool in_gso_batches,
-                     const std::function<bool()>& too_late);
+                     const std::function<bool()>& too_late, uint32_t mark_of_socket = 0);
 
 }  // namespace hitless::host

@@ -143,7 +143,7 @@ void PeerNetwork::SendAll(const sctp::SharedPackets& packets, uint32_t mark) {
 }
 
 OutgoingPacket PeerNetwork::BlankPacket(const PeerSocket& socket, unsigned queue, uint32_t mark) {
-  return {{}, socket.sender(queue), mark, sender_.opening()};
+  return {{}, socket.sender(queue), mark, sender_.opening(), /*owns_socket=*/true};
 }
 
 const Uplink* PeerNetwork::UplinkToMate(const sctp::Route& route) const {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "host/system/socket.h"
+
 namespace hitless::host {
 namespace {
 
@@ -57,7 +59,9 @@ SendOutcome SendQueue::Serve(bool in_gso_batches, const std::function<bool(uint3
     PlanRound(in_gso_batches);
   }
   const std::span unsent = std::span(round_).subspan(sent_of_round_);
-  const SendOutcome outcome = SendSome(unsent, in_gso_batches, [&] { return too_late(unsent.front()->opening); });
+  const OutgoingPacket& first = *unsent.front();
+  const SendOutcome outcome = SendSome(
+      unsent, in_gso_batches, [&] { return too_late(first.opening); }, MarkSocketOf(first));
   if (may_have_dropped()) return {};
   if ((sent_of_round_ += outcome.taken) == round_.size()) {
     round_.clear();
@@ -66,6 +70,16 @@ SendOutcome SendQueue::Serve(bool in_gso_batches, const std::function<bool(uint3
   }
   backlog_ -= outcome.taken;
   return outcome;
+}
+
+// A mark in each message costs the kernel a copy and a check of our privilege. To set one also makes a connected socket
+// forget its route, which the kernel would check after each packet and never use.
+uint32_t SendQueue::MarkSocketOf(const OutgoingPacket& packet) {
+  if (!packet.owns_socket) return 0;
+  uint32_t& mark = marks_of_sockets_[packet.socket];
+  if (mark != packet.mark && SetOption(packet.socket, SOL_SOCKET, SO_MARK, static_cast<int>(packet.mark)))
+    mark = packet.mark;
+  return mark;
 }
 
 void SendQueue::UnpackPart(Batch& batch) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -53,6 +54,7 @@ class SendQueue {
     std::deque<uint64_t> batches;  // the number of each packet's
   };
 
+  uint32_t MarkSocketOf(const OutgoingPacket& packet);  // Returns the mark that the socket then has.
   void UnpackPart(Batch& batch);
   void SortByPeer();
   void PlanRound(bool in_gso_batches);
@@ -75,6 +77,7 @@ class SendQueue {
   PeerQueueSet filled_ = 0;
   std::vector<const OutgoingPacket*> round_;
   size_t sent_of_round_ = 0;
+  absl::flat_hash_map<int, uint32_t> marks_of_sockets_;
 };
 
 }  // namespace hitless::host

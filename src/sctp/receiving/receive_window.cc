@@ -188,7 +188,9 @@ bool ReceiveWindow::HasNoRoomForProbes() const {
 }
 
 bool ReceiveWindow::AdmitLastProbe(size_t size) {
-  if (holding() >= Ceiling() || !context_.common.memory.HasRoomForLastProbes(tcb_)) return false;
+  const bool has_room = context_.common.memory.HasRoomForLastProbes(tcb_);
+  if (holding() >= Ceiling() || (!has_room && probes_of_successor_ == 0)) return false;
+  probes_of_successor_ -= !has_room;
   ++context_.counters.window_probes_accepted;
   copies_ = 0;
   OnProbeLeftUnacknowledged();

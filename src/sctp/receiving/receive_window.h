@@ -32,7 +32,11 @@ class ReceiveWindow {
   // Whether to take a probe that Admit has refused, for the sake of a ParkedProbe.
   bool AdmitLastProbe(size_t size);
   bool HasNoRoomForProbes() const;
-  void OnProbeLeftUnacknowledged() { has_refused_ |= HasNoRoomForProbes(); }
+  // The window is closed for want of memory, and not because this association or its peer has filled it.
+  bool IsStarved() const {
+    return IsShut() || (Room() == 0 && OwnRoom() > 0 && (loan_ || context_.common.memory.Room(tcb_) == 0));
+  }
+  void OnProbeLeftUnacknowledged() { has_refused_ |= HasNoRoomForProbes() || IsStarved(); }
   bool has_refused_probe_often() const { return copies_ > kCopiesPerProbe; }  // or a predecessor may have
   // As Admit, for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
   bool SpendCredit(size_t size);
@@ -79,10 +83,6 @@ class ReceiveWindow {
   size_t RoomToDrawSack(Duration since_last_sack);
   Level level() const;
   bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
-  // The window is closed for want of memory, and not because this association or its peer has filled it.
-  bool IsStarved() const {
-    return IsShut() || (Room() == 0 && OwnRoom() > 0 && (loan_ || context_.common.memory.Room(tcb_) == 0));
-  }
   bool HasSeenBeyond(Tsn tsn) const;
   bool TakeRoomFor(Tsn tsn, size_t size, bool may_have_missed_a_copy);
   bool AdmitProbe(Tsn tsn, bool may_have_missed_a_copy);
@@ -110,6 +110,8 @@ class ReceiveWindow {
   bool offers_under_a_packet_ : 1 = false;
   bool has_refused_ : 1 = false;
   uint8_t unanswered_rounds_ : 3 = 0;
+  // A successor does not know which probe was parked, and must take others. It always has room for so many.
+  uint8_t probes_of_successor_ : 2 = tcb_.id < context_.common.first_own_id ? 3 : 0;
   wire::Tsn answered_;  // the last of our DATA that the peer had acknowledged, at our last SACK under an allowance
   flow::Meter meter_;
   Instant credit_ends_at_ = kNever;

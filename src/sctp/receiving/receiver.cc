@@ -83,10 +83,14 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
   return std::nullopt;
 }
 
-// A peer that sets the I bit may be waiting to close, and cannot wait long.
+// Only usrsctp is known to outlast many refusals, thanks to Reassurance. Linux may give up after ten.
+bool Receiver::IsProbeTheLast() const {
+  return window_.HasNoRoomForProbes() || (!tcb_.steering.is_usrsctp && window_.IsStarved());
+}
+
 bool Receiver::TakesToPark(Tsn tsn, const wire::Data& data) {
   const ReceivedTsns& received = tcb_.inbound.received;
-  if (!tcb_.steering.is_usrsctp || tcb_.state != State::kEstablished || data.immediate || parked_) return false;
+  if (tcb_.state != State::kEstablished || parked_) return false;
   if (tsn != received.cumulative().next() || data.payload.size() > tcb_.group.path_mtu) return false;
   const bool is_copy = kept_probe_ && kept_probe_->data.tsn == data.tsn;
   const Duration between_copies = is_copy ? context_.now - kept_probe_->came_at : ParkedProbe::kLongTimeout;
@@ -95,7 +99,9 @@ bool Receiver::TakesToPark(Tsn tsn, const wire::Data& data) {
 
   // One that fills a hole, or has few sends left, is acknowledged so that the next can be parked.
   const bool can_park = received.ranges().empty() && !window_.has_refused_probe_often();
-  const bool is_wanted = (may_have_long_timeout_ && can_park) || (is_copy && window_.HasNoRoomForProbes());
+  // A peer that sets the I bit may be waiting to close, and cannot wait long.
+  const bool serves_successor = tcb_.steering.is_usrsctp && may_have_long_timeout_ && can_park && !data.immediate;
+  const bool is_wanted = serves_successor || (is_copy && IsProbeTheLast());
   if (!is_wanted || !window_.AdmitLastProbe(data.payload.size())) return false;
   if (can_park) parked_ = std::make_unique<ParkedProbe>(tsn, context_.now, between_copies);
   return true;
@@ -179,10 +185,7 @@ void Receiver::WriteSack(Bundler& bundler) {
   const ReceivedTsns& received = tcb_.inbound.received;
   const wire::Sack sack = MakeSack();
   const Path& path = reply_path_.Take(paths_, context_.now);
-  if (parked_ && (sack.window > 0 || parked_->IsWornOut(window_.HasNoRoomForProbes()) ||
-                  parked_->tsn() != received.highest() || tcb_.state != State::kEstablished)) {
-    parked_.reset();
-  }
+  if (parked_ && !StaysParked(sack.window)) parked_.reset();
   parked_ ? WriteWithParkedProbe(bundler, paths_.RouteOf(path), sack)
           : sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
   received.ranges().empty() ? brake_.reset() : CountReportOfHole(path);
@@ -192,15 +195,20 @@ void Receiver::WriteSack(Bundler& bundler) {
   sack_due_ = peer_waits_ = braking_ = false;
 }
 
+bool Receiver::StaysParked(uint32_t window) const {
+  const bool is_last = IsProbeTheLast();
+  const bool is_of_use = tcb_.steering.is_usrsctp ? !parked_->IsWornOut(is_last) : is_last;
+  return is_of_use && window == 0 && parked_->tsn() == tcb_.inbound.received.highest() &&
+         tcb_.state == State::kEstablished;
+}
+
 // The two must share a packet, or the peer would send its next probe between them.
 void Receiver::WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::Sack sack) {
   sack.cumulative = Wrap(Previous(parked_->tsn()));
   const wire::Sack with_probe{.cumulative = sack.cumulative, .gaps = {{1, 1}}};
   wire::Writer& writer = bundler.Add(route, wire::ChunkType::kSack, with_probe.size() + sack.size());
-  const bool is_last = window_.HasNoRoomForProbes();
-  if (is_last) with_probe.Write(writer);
+  if (parked_->PollRestart(context_.now, IsProbeTheLast())) with_probe.Write(writer);
   sack.Write(writer);
-  parked_->OnSackSent(context_.now, is_last);
 }
 
 // A needless timeout moves the peer's chunks to another address of ours, so none of those may be dead.

@@ -68,7 +68,9 @@ class Receiver {
   };
 
   Outcome Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_copy);
+  bool IsProbeTheLast() const;
   bool TakesToPark(Tsn tsn, const wire::Data& data);
+  bool StaysParked(uint32_t window) const;
   void OnCopyOfParkedProbe();
   wire::Sack MakeSack();
   void WriteSack(Bundler& bundler);

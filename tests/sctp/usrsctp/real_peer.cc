@@ -109,6 +109,12 @@ void RealPeer::SetTimeout(Duration timeout) {
   HITLESS_ASSERT(usrsctp_setsockopt(socket_, IPPROTO_SCTP, SCTP_RTOINFO, &timeouts, sizeof timeouts) == 0);
 }
 
+void RealPeer::StopHeartbeats() {
+  sctp_paddrparams parameters{.spp_flags = SPP_HB_DISABLE};
+  parameters.spp_address.ss_family = AF_CONN;
+  HITLESS_ASSERT(usrsctp_setsockopt(socket_, IPPROTO_SCTP, SCTP_PEER_ADDR_PARAMS, &parameters, sizeof parameters) == 0);
+}
+
 void RealPeer::Shutdown() { usrsctp_shutdown(socket_, SHUT_WR); }
 
 void RealPeer::Receive(ByteView packet) { usrsctp_conninput(this, packet.data(), packet.size(), 0); }

@@ -28,6 +28,7 @@ class RealPeer {
   void SendWhileItsTimerFires(size_t size);
   void SetLongestTimeout(Duration timeout);
   void SetTimeout(Duration timeout);
+  void StopHeartbeats();
   void Shutdown();
   void Receive(ByteView packet);
   bool is_open() const;

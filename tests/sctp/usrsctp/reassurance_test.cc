@@ -286,7 +286,11 @@ class StoppedApplication : public RealUsrsctp {
   void Connect(int count) {
     gateway.config.addresses[1].clear();
     while (count-- > 0) AddPeer();
-    Run(2s);
+    Run(kStep);
+    for (RealPeer& peer : peers) {
+      if (!has_heartbeats) peer.StopHeartbeats();
+    }
+    Run(2s - kStep);
     gateway.StopReading();
   }
   void SendFor(Duration duration, size_t size = 1200) {
@@ -300,6 +304,8 @@ class StoppedApplication : public RealUsrsctp {
     for (; within > 0s && received() < messages_; within -= 1s) Run(1s);
     EXPECT_EQ(received(), messages_);
   }
+
+  bool has_heartbeats = true;
 
  private:
   size_t messages_ = 0;
@@ -324,6 +330,42 @@ TEST_F(StoppedApplication, PeersWaitThroughChangesOfPrimary) {
   }
   SendFor(20s);
   ExpectAllToArrive();
+}
+
+TEST_F(StoppedApplication, PeersWaitThroughManyChangesOfPrimary) {
+  gateway.config.receive_memory = kMiB;
+  Connect(100);
+  SendFor(30s);
+  for (int changes = 0; changes < 40; ++changes) {
+    for (int there_and_back = 0; there_and_back < 2; ++there_and_back) gateway.HandOver({.has_predecessor = true});
+    SendFor(5s);
+  }
+  ExpectAllToArrive();
+}
+
+// They send no heartbeats, so nothing tells the gateway which stack they have.
+class UnknownPeers : public StoppedApplication {
+ protected:
+  UnknownPeers() {
+    gateway.config.receive_memory = kMiB;
+    has_heartbeats = false;
+  }
+  void TearDown() override { EXPECT_FALSE(gateway.store().table().After({})->steering.is_usrsctp); }
+};
+
+TEST_F(UnknownPeers, OutlastAStoppedApplicationThatHasFilledTheNode) {
+  Connect(100);
+  SendFor(90s, 1400);
+  ExpectAllToArrive();
+}
+
+TEST_F(UnknownPeers, OutlastALongQueueForLoansThoughPacketsAreLost) {
+  Connect(60);
+  gateway.ResumeReading();
+  std::mt19937 dice;
+  loses_inbound = loses_outbound = [&](const Bytes&) { return dice() % 50 == 0; };
+  SendFor(30s, 250'000);
+  ExpectAllToArrive(10min);
 }
 
 TEST_F(StoppedApplication, SuccessorNeedNotWaitForATimerThatHasBackedOff) {

@@ -98,9 +98,10 @@ class Machine final : node::Environment {
   static constexpr size_t kPacketsPerRead = 32;
   static constexpr size_t kBytesPerRead = 64 * kKiB;
 
-  static Duration Time() {
+  // On one core it counts only its own time, so two builds can share that core, and all that disturbs it.
+  Duration Time() const {
     timespec time;
-    clock_gettime(CLOCK_MONOTONIC, &time);
+    clock_gettime(surroundings_.spread ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID, &time);
     return time.tv_sec * 1s + time.tv_nsec * 1ns;
   }
 
@@ -113,7 +114,7 @@ class Machine final : node::Environment {
 
   void Run() {
     if (surroundings_.spread && surroundings_.shards > 1) MoveToCore(3, surroundings_.shards);
-    pool_.emplace(surroundings_.shards);
+    if (surroundings_.spread) pool_.emplace(surroundings_.shards);
     if (surroundings_.spread) MoveToCore(1 + Index(side_));
     for (Await(go_); !stopping_; Await(go_)) {
       Work(surroundings_.now);
@@ -215,7 +216,10 @@ class Machine final : node::Environment {
   void OrderSpool(spool::Order) override {
     news_.push_back([this](Instant now) { node_.OnSpoolReport(now, {}); });
   }
-  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { pool_->RunTogether(tasks, task); }
+  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override {
+    if (pool_) return pool_->RunTogether(tasks, task);
+    for (size_t number = 0; number < tasks; ++number) task(number);
+  }
   void Dispose(std::shared_ptr<void>) override {}
   size_t Backlog(ConnectionId) override { return 0; }
   transport::Quality Measure(ConnectionId) override { return {}; }

@@ -18,6 +18,8 @@ const char* malloc_conf =
     "6144-6144:6|8192-8192:6|12288-12288:6,"
     // A turn frees and makes payloads by the thousand. The thread's cache keeps 32 slabs' worth of each size, not 2.
     "tcache_nslots_small_max:2048,lg_tcache_nslots_mul:5,"
+    // At the default of 64 KiB it would give back between two turns what the second needs.
+    "tcache_gc_incr_bytes:1048576,"
     // However large a free range has become, it is used before fresh memory is.
     "lg_extent_max_active_fit:64";
 

@@ -40,9 +40,12 @@ Payload::Payload(ByteView bytes) {
   Allocator().deallocate(next, size);
 }
 
+void Payload::PrefetchForReuse() const {
+  if (block_ && !block_->joined) ClaimBlock(block_, sizeof(Block) + block_->size);
+}
+
 void Payload::Free(Block* block) {
   if (block->joined) return delete static_cast<JoinedBlock*>(block);
-  ClaimBlock(block, sizeof(Block) + block->size);  // It is now the next.
   Allocator().deallocate(reinterpret_cast<uint8_t*>(block), sizeof(Block) + block->size);
 }
 

@@ -76,6 +76,8 @@ class Payload {
   void Prefetch() const { PrefetchLine(block_); }
   void PrefetchCount() const { PrefetchForWriting(block_); }
   void PrefetchBytes(size_t size = 250) const { PrefetchBlock(block_, size); }
+  // For one that is freed between the making of others: the allocator hands its block out next.
+  void PrefetchForReuse() const;
 
   // How many flipped bits this process has put right.
   static uint64_t repairs();

@@ -10,7 +10,7 @@ namespace hitless::sctp {
 //
 // For each index below `count` it calls the hints in their order and then `work`, until that returns false.
 void Pipeline(size_t count, auto&& work, auto&&... hints) {
-  constexpr size_t kApart = 2;
+  constexpr size_t kApart = 1;
   constexpr size_t kLead = kApart * sizeof...(hints);
   for (size_t step = 0; count > 0 && step < count + kLead; ++step) {
     size_t index = step;  // It wraps, for a stage that has not begun.

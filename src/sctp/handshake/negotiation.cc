@@ -81,10 +81,10 @@ void WriteProposal(wire::Writer& writer, const Context& context, const Proposal&
 
 Image Propose(const Proposal& proposal, const std::string& application, const PeerGroup& group) {
   const Tsn first = FirstLap(proposal.initial_tsn);
-  return {.control = {.group = group,
+  return {.control = {.steering = {.serial = {proposal.initial_tsn.value}},  // RFC 5061, 5.1 A2
+                      .group = group,
                       .identity = proposal.identity,
                       .local_addresses = {proposal.addresses.begin(), proposal.addresses.end()},
-                      .steering = {.serial = {proposal.initial_tsn.value}},  // RFC 5061, 5.1 A2
                       .application = application},
           .inbound = {ReceivedTsns(FirstLap({})), SsnByStream(proposal.inbound_streams)},
           .outbound = {Previous(first), first, first, SsnByStream(proposal.streams)}};

@@ -34,6 +34,7 @@ class Sender {
   bool has_sent_all() const { return !has_unsent() && !outstanding_.has_lost(); }
   // These ask the cache, in two steps, for what Flush will send. They guess that no send is fragmented.
   void PrefetchQueues() const {
+    if (has_sent_all()) return;
     outstanding_.Prefetch();
     tcb_.outbound.sends().Prefetch(0);
     tcb_.outbound.sends().Prefetch(std::min(outstanding_.size(), tcb_.outbound.sends().size()));

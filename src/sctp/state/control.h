@@ -144,15 +144,15 @@ struct Control {
   CookieStamp cookie_stamp;      // no cookie that could open it is younger
   Duration opened_at{};          // in Unix time
   Bytes peer_cookie;             // only in COOKIE-ECHOED
+  Steering steering;
   Affiliation peer;
 
-  // For every packet.
+  // For every packet, with the last flag of `peer`.
   PeerGroup group;
   Authentication authentication;
   Identity identity;
   PeerAddresses addresses;
   absl::InlinedVector<IpAddress, 2> local_addresses;  // as we named them in the handshake, the one that it used first
-  Steering steering;
 
   // For every fact.
   State state = State::kCookieWait;

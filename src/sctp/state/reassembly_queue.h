@@ -53,6 +53,7 @@ class ReassemblyQueue {
   // In Charge() units: of all chunks, and of those that are fragments.
   size_t bytes() const { return bytes_; }
   size_t fragment_bytes() const { return fragment_bytes_; }
+  const void* end_of_sums() const { return &chunks_; }  // for a prefetch of those two
 
   friend bool operator==(const ReassemblyQueue& a, const ReassemblyQueue& b) { return a.chunks_ == b.chunks_; }
 

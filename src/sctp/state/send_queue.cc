@@ -57,7 +57,9 @@ bool SendQueue::Acknowledge(Tsn cumulative, RequestNumber last_confirmed) {
   position_.acknowledged = cumulative;
   position_.last_confirmed = last_confirmed;
   while (!sends_.empty() && EndOf(sends_.front()) <= cumulative.next()) {
-    bytes_ -= Charge(sends_.PopFront().send.message.payload.size());
+    const Payload payload = sends_.PopFront().send.message.payload;
+    bytes_ -= Charge(payload.size());
+    payload.PrefetchForReuse();
   }
   return true;
 }

@@ -77,7 +77,12 @@ class SendQueue {
 
   // What an acknowledgement or a new send will touch, in two steps. A peer acknowledges every second chunk.
   void PrefetchEnds() const {
-    for (const size_t index : {size_t{0}, size_t{1}, sends_.size()}) sends_.Prefetch(index);
+    PrefetchOldestSlots();
+    PrefetchNextSlot();
+  }
+  void PrefetchOldestSlots() const {
+    if (!sends_.empty()) sends_.Prefetch(0);
+    if (sends_.size() > 1) sends_.Prefetch(1);
   }
   void PrefetchNextSlot() const { sends_.Prefetch(sends_.size()); }
   void PrefetchOldestPayloads() const {

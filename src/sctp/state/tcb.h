@@ -67,18 +67,17 @@ struct Tcb : Control {
     PrefetchForWriting(&unread);
   }
   void PrefetchForWindow() const {
-    PrefetchLine(&peer.limits.receive_memory);
-    PrefetchLine(&group.receive_window);
+    PrefetchMembers(&group, &group.send_buffer);
     PrefetchLine(&account);
-    PrefetchMembers(&unread, &inbound);
+    PrefetchMembers(&unread, held.end_of_sums());
   }
   void PrefetchForSend() const {
     ClaimMembers(&state, &unread);
     PrefetchLine(&held);  // for a snapshot
   }
-  void PrefetchForFact() const { ClaimMembers(&state, this + 1); }
+  void PrefetchForFact() const { ClaimMembers(&state, held.end_of_sums()); }
   void PrefetchForPacket() const {
-    PrefetchMembers(&peer.limits.receive_memory, &state);
+    PrefetchMembers(&group, &state);
     PrefetchForFact();
   }
 
@@ -89,8 +88,8 @@ struct Tcb : Control {
   PerCopy<uint64_t> touched_at;      // see TcbTable::Touch
   SendQueue outbound;
   Unread unread;
-  ReassemblyQueue held;
   InboundPosition inbound;
+  ReassemblyQueue held;
 };
 
 // Neither side has had a message acknowledged, so the peer may not even have finished its handshake.

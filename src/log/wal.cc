@@ -262,6 +262,7 @@ void Wal::Write(const replication::Batch& batch) {
   auto append = replication::WalAppend::OfBatch(std::exchange(header_, {}), entry, batch.facts);
   append.is_sole = is_sole_;
   append.name = {id_, entry.lineage, entry.epoch};
+  append.size_at_peak = SizeAtPeak();
   const size_t size = append.size();
   pending_.push_back({.ticket = ++context_.wal_tickets,
                       .position = batch.position,
@@ -310,6 +311,14 @@ bool Wal::WorthCompacting() const {
   const size_t slack = std::min(wanted, std::max(context_.disk_room / 4, kLeastSlack));
   const bool has_live_facts = log_.latest() > segment_began_at_;  // The size of a snapshot is only an estimate.
   return has_live_facts && (IsLastChanceToCompact() || (!draining_ && segment_size_ > 2 * snapshot_size() + slack));
+}
+
+// A whole segment, and as much of the next as is written until that replaces it. New files are too slow for a heavy
+// log, so they must be made before it. Associations come before their load, and tell its size (journal/early-stock.md).
+size_t Wal::SizeAtPeak() const {
+  constexpr size_t kPerAssociation = 48 * kKiB;  // 4 s of the rated load
+  const size_t most = context_.config.wal_slack * kSlacksUnderLoad / 2 * 3;
+  return std::min(log_.replica().associations.associations() * kPerAssociation, most);
 }
 
 // The room will soon be too little for a snapshot, and for the live facts that come meanwhile.

@@ -153,6 +153,7 @@ class Wal {
   void RemoveReplacedSegments();
   void WatchSize();
   bool WorthCompacting() const;
+  size_t SizeAtPeak() const;
   bool IsLastChanceToCompact() const;
 
   Context& context_;

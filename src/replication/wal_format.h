@@ -92,6 +92,7 @@ struct WalAppend {
   std::optional<size_t> checked_from;  // where in `head` the fields begin, of a record that lacks its checksum
   bool is_sole = false;                // No other disk counts for it.
   WalName name;                        // for the host's manifest
+  size_t size_at_peak = 0;             // of the whole WAL, for which the host is to have files ready
 };
 
 // Returns nothing if the record is damaged.

@@ -826,6 +826,25 @@ TEST_F(WalOnAFullDisk, LeavesItsReserveToTheSpoolsOfANodeThatStops) {
   });
 }
 
+TEST_F(WalTest, HasTheFilesForItsPeakBeforeThatComesAndMakesNoMore) {
+  if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "There is no stock in memory.";
+  constexpr size_t kAtPeak = 8 * WalFile::kSize;
+  Live([&](Wal& wal) {
+    const auto append_and_settle = [&](size_t size) {
+      const uint64_t before = last_synced_;
+      wal.Append(1, {.head = Bytes(size, 1), .size_at_peak = kAtPeak}, before + 1);
+      last_synced_.wait(before);
+      wal.Restock();
+      for (size_t piece = 0; piece < 2 * kAtPeak / (256 * kKiB); ++piece) AwaitKeeper(wal);
+    };
+    while (wal.reserve() < 4 * WalFile::kSize) std::this_thread::yield();
+    append_and_settle(1);
+    EXPECT_EQ(WalBytesIn(folder_.path()), kAtPeak);
+    append_and_settle(3 * WalFile::kSize);
+    EXPECT_EQ(WalBytesIn(folder_.path()), kAtPeak);
+  });
+}
+
 TEST_F(WalTest, SegmentMovesToAFileOfTheStockEvenIfSomebodyHasRemovedOne) {
   if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "There is no stock in memory.";
   Live([&](Wal& wal) {

@@ -20,6 +20,11 @@ constexpr size_t kMostFiles = 96;
 constexpr size_t kReservedFiles = 24;
 constexpr size_t kRoomPerByteInStock = 8;
 
+// Aligned for a direct write.
+struct alignas(kDiskBlockSize) PieceOfPrimer : std::array<uint8_t, 256 * kKiB> {
+  PieceOfPrimer() : array() { std::ranges::copy(Primer(size()), begin()); }
+};
+
 }  // namespace
 
 absl::Status RemoveFile(const std::filesystem::path& path) {
@@ -43,7 +48,7 @@ std::optional<std::filesystem::path> FileStock::Take() {
 
 size_t FileStock::MostKept() const { return std::max(limit_.load(), keeps_reserve_ ? kReservedFiles : 0); }
 
-bool FileStock::IsShort() const { return size() < std::min(kLeastFiles, limit_.load()); }
+bool FileStock::IsShort() const { return size() < std::min(std::max(kLeastFiles, wanted_.load()), limit_.load()); }
 
 absl::Status FileStock::GiveUp(const std::filesystem::path& path) {
   return for_backlog_.Adopt(path) ? absl::OkStatus() : RemoveFile(path);
@@ -72,23 +77,24 @@ absl::Status FileStock::Settle() {
 }
 
 bool FileStock::Grow() {
-  constexpr size_t kPiece = 256 * kKiB;
+  static const PieceOfPrimer kPiece;
   if (!unfinished_) {
     Trim();
     if (!IsShort()) return false;
     std::filesystem::path path = NewWalFilePath(folder_);
     FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    fcntl(file.get(), F_SETFL, O_DIRECT);
     unfinished_ = {std::move(path), std::move(file)};
   }
   const int file = unfinished_->file.get();
-  if (write(file, Primer(kPiece).data(), kPiece) != kPiece || fdatasync(file) != 0) {
+  const bool is_full = (unfinished_->size += kPiece.size()) == WalFile::kSize;
+  if (write(file, kPiece.data(), kPiece.size()) != std::ssize(kPiece) || (is_full && fdatasync(file) != 0)) {
     if (unfinished_->file.valid()) RemoveFile(unfinished_->path).IgnoreError();
     unfinished_.reset();
     limit_ = 0;  // until the next Trim()
     return false;
   }
-  posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);  // Nobody will read them.
-  if ((unfinished_->size += kPiece) < WalFile::kSize) return true;
+  if (!is_full) return true;
   renamed_.push_back(std::exchange(unfinished_, std::nullopt)->path);
   return Settle().ok();
 }

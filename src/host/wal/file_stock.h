@@ -13,12 +13,14 @@ namespace hitless::host {
 //
 // It is also the WAL's reserve. When other files fill the disk, the WAL goes on in the files that it has.
 //
-// Take(), IsShort() and bytes() are for any thread, and never wait for the disk. The rest is for one thread.
+// Take(), Want(), IsShort() and bytes() are for any thread, and never wait for the disk. The rest is for one thread.
 class FileStock {
  public:
   explicit FileStock(std::filesystem::path folder);
 
   std::optional<std::filesystem::path> Take();
+  // It is to grow to so many bytes, if that is more than the few files that it always has.
+  void Want(size_t bytes) { wanted_ = bytes / WalFile::kSize; }
   // Whether Grow() has anything to do.
   bool IsShort() const;
   size_t bytes() const { return size() * WalFile::kSize + for_backlog_.bytes(); }
@@ -44,6 +46,7 @@ class FileStock {
   const std::filesystem::path folder_;
   BacklogReserve for_backlog_{folder_};
   std::atomic<size_t> limit_ = 0;  // to which it may grow
+  std::atomic<size_t> wanted_ = 0;
   bool keeps_reserve_ = true;
   mutable Mutex mutex_;
   std::vector<std::filesystem::path> ready_;

@@ -120,6 +120,7 @@ absl::Status Wal::AdoptPlainSegments() {
 absl::Status Wal::Write(const replication::WalAppend& append) {
   absl::Status status;
   name_ = append.name;
+  size_at_peak_ = append.size_at_peak;
   if (append.is_sole) unsynced_copy_ = WalFile::Copy::kOnly;
   if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
     if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
@@ -205,8 +206,15 @@ void Wal::Sync() {
   }
   for (FileBegun& begun : std::exchange(unsynced_files_, {})) keeper_.Push(std::move(begun));
   unsynced_copy_ = WalFile::Copy::kOneOfTwo;
+  stock_.Want(UnusedOfPeak());
   reports_.synced(std::exchange(unsynced_tickets_, {}));
   if (std::exchange(unsynced_bytes_, 0) < kSmallSync) GrowStock();
+}
+
+size_t Wal::UnusedOfPeak() const {
+  size_t unused = size_at_peak_;
+  for (const auto& [segment, files] : segments_) unused -= std::min(unused, files.chain.size() * WalFile::kSize);
+  return unused;
 }
 
 absl::Status Wal::ListSegments() const {

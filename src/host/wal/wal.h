@@ -106,6 +106,7 @@ class Wal {
   absl::Status WritePiece(ByteView bytes);
   absl::Status BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock);
   void Sync();
+  size_t UnusedOfPeak() const;
   absl::Status ListSegments() const;
   void Fail(const absl::Status& why);
 
@@ -136,6 +137,7 @@ class Wal {
   std::vector<uint64_t> unsynced_tickets_;
   size_t unsynced_bytes_ = 0;
   replication::WalName name_;  // of the last append
+  size_t size_at_peak_ = 0;    // likewise
   WalFile::Copy unsynced_copy_ = WalFile::Copy::kOneOfTwo;
   std::vector<FileBegun> unsynced_files_;  // They have their full size only from their first sync on.
   enum class LastSync : uint8_t { kVouchedFor, kNew, kQuiet } last_sync_ = LastSync::kVouchedFor;

@@ -45,6 +45,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
 
   void WatchRole(std::function<void(node::Role)> on_role) { on_role_ = std::move(on_role); }
 
+  Wal& wal() { return wal_; }
   SpoolThread& spools() { return spools_; }
   arbiter::Arbiter* arbiter_client() { return arbiter_.get(); }  // null for a single gateway
   node::Node& node() { return node_; }

@@ -1,9 +1,12 @@
 #include "host/wal/wal.h"
 
 #include <fcntl.h>
+#include <linux/ioprio.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "host/system/durable_file.h"
+#include "host/system/process.h"
 #include "host/wal/plain_segment.h"
 #include "host/wal/segment_removal.h"
 
@@ -179,6 +182,12 @@ void Wal::Perform(const Removing& removing) {
 
 void Wal::Perform(RetryingRemovals) {
   for (const Removing& removing : std::exchange(put_off_, {})) Perform(removing);
+}
+
+// Its requests to the disk stay ordinary. They would otherwise go before the file system's, for which a sync waits.
+void Wal::Perform(TakingRealTime) {
+  syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, IOPRIO_NORM));
+  SetRealtimePriority(pthread_self(), 1);
 }
 
 void Wal::Perform(Preserving preserving) {

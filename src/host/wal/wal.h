@@ -47,6 +47,8 @@ class Wal {
     writer_.Push(Vouching{});
     writer_.Push(RetryingRemovals{});
   }
+  // A sync sleeps several times, and would wait for a core after each. See journal/writer-in-real-time.md.
+  void WriteInRealTime() { writer_.Push(TakingRealTime{}); }
   // The room that it has beyond the disk's free room. For any thread.
   size_t reserve() const { return stock_.bytes(); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
@@ -66,6 +68,7 @@ class Wal {
     bool is_retry = false;
   };
   struct RetryingRemovals {};
+  struct TakingRealTime {};
   struct Calling {
     std::function<void()> call;
   };
@@ -75,7 +78,7 @@ class Wal {
   struct Vouching {
     bool at_once = false;
   };
-  using Operation = std::variant<Appending, Vouching, Removing, RetryingRemovals, Preserving, Calling>;
+  using Operation = std::variant<Appending, Vouching, Removing, RetryingRemovals, Preserving, Calling, TakingRealTime>;
 
   struct Removal {
     SegmentFiles files;
@@ -100,6 +103,7 @@ class Wal {
   void Perform(Preserving preserving);
   void Perform(Vouching vouching);
   void Perform(RetryingRemovals);
+  static void Perform(TakingRealTime);
   void Perform(const Calling& calling) { keeper_.Push(calling); }
   absl::Status AdoptPlainSegments();
   absl::Status Write(const replication::WalAppend& append);
@@ -149,7 +153,6 @@ class Wal {
 
   // The keeper renames, removes and fills files, all of which takes the kernel long enough to matter to a commit.
   Worker<Chore> keeper_;
-  // It has no real-time priority, with which its syncs were seen to stall. See journal/recycled-wal-files.md.
   Worker<Operation> writer_;
 };
 

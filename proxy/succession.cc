@@ -7,8 +7,6 @@ namespace {
 
 using exec::Party;
 
-// Each note costs two changes of the table. After this time only our memory tells a former backend's answer.
-constexpr Duration kRequestsAreNotedFor = 120s;
 constexpr Duration kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 const Bytes kProbeAnswer = ProbeMessage(/*is_answer=*/true);
@@ -43,7 +41,6 @@ void Succession::OnLoaded(bool has_lost_backend) {
   if (hides_restart_) transcript_.AssumeRestated();
   if (reset_) reset_->progress() = saved_progress_;
   if (notes_requests_) own_requests_.emplace(/*keeps_state=*/shared_.settings.on_move == OnMove::kKeep);
-  notes_requests_since_ = shared_.now;
   if (notes_requests_ || (reset_ && reset_->is_ignored())) {
     for (Bytes& note : shared_.move_notes.Claim(noted_peer_ = ends_.peer(), move_))
       notes_requests_ ? own_requests_->Load(note) : reset_->LoadUe(std::move(note));
@@ -307,7 +304,6 @@ void Succession::BeginMove() {
     ForgetNotes();
     ++move_;
   }
-  notes_requests_since_ = shared_.now;
   if (notes_requests_) own_requests_.emplace(/*keeps_state=*/shared_.settings.on_move == OnMove::kKeep);
   replay_.emplace(transcript_, /*first_owed=*/0);
   for (auto& [tsn, letter] : transcript_.OpenRequests())
@@ -408,7 +404,6 @@ bool Succession::IsReplayHeld() {
 }
 
 void Succession::Step() {
-  if (notes_requests_ && ends_.IsPast(notes_requests_since_ + kRequestsAreNotedFor)) StopNotingRequests();
   if (probed_at_ && ends_.IsPast(*probed_at_ + shared_.settings.dead_after / 2)) EndProbe();
   if (reset_ || must_move_) StepReset();
   if (!replay_ || !ends_.has_backend()) return;

@@ -154,7 +154,6 @@ class Succession {
 
   exec::Transcript transcript_;
   std::optional<exec::OwnRequests> own_requests_;  // after a move
-  Instant notes_requests_since_;
   bool is_changed_ = false;
   Association noted_peer_ = 0;  // once MoveNotes may have entries for it
   std::optional<Instant> replayed_at_;

@@ -81,8 +81,7 @@ TEST_F(DiameterSuccessions, AnswerToAFormerBackendIsKeptFromTheNextThoughATakeov
   EXPECT_EQ(AnswersGivenAfter(1s), 1);
 }
 
-// Fails with: has passed
-TEST_F(DiameterSuccessions, KnownBugAnswerToAFormerBackendIsKeptFromTheNextAfterMinutesAndATakeover) {
+TEST_F(DiameterSuccessions, AnswerToAFormerBackendIsKeptFromTheNextAfterMinutesAndATakeover) {
   EXPECT_EQ(AnswersGivenAfter(121s), 1) << "The answer to the former backend has passed.";
 }
 

@@ -5,7 +5,7 @@ list(FILTER interposers INCLUDE REGEX "/(children|descendants|interpose|opens|si
 list(REMOVE_ITEM preload_sources ${interposers})
 add_library(hitless_sockets OBJECT ${preload_sources})
 add_library(hitless_preload SHARED ${interposers})
-add_executable(hitless-go-agent agent/agent.cc agent/main.cc)
+add_executable(hitless-go-agent agent/agent.cc agent/main.cc agent/readers.cc)
 set_target_properties(hitless_sockets hitless_preload PROPERTIES CXX_VISIBILITY_PRESET hidden POSITION_INDEPENDENT_CODE ON)
 set_target_properties(hitless_preload PROPERTIES OUTPUT_NAME hitless-preload
                                                  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/preload/exports.map)

@@ -10,8 +10,7 @@ namespace {
 
 bool Receives(Operation operation) { return operation == Operation::kReceive || operation == Operation::kAccept; }
 
-// A goroutine that has been given a message is at work until it asks that socket for the next. Where a rest needs
-// proof, it must be ready to wait for that.
+// Where a rest needs proof, a goroutine that asks for the next message must be ready to wait for it.
 bool EndsWork(const Handle& handle, int flags) {
   return !TheCommons().needs_proof_of_rest || !MustNotWait(handle.descriptor, flags);
 }
@@ -48,6 +47,12 @@ Result SetAnyOptionButLinger(const Handle& handle, int level, int name, std::spa
 
 }  // namespace
 
+Goroutine Agent::Pending::caller() const {
+  Goroutine number = Readers::kUnnamed;
+  if (data.size() == sizeof number) std::memcpy(&number, data.data(), sizeof number);
+  return number;
+}
+
 Agent::Agent(Owned frames, Owned descriptors)
     : frames_(std::move(frames)), descriptors_(std::move(descriptors)), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   Watch(frames_.get(), EPOLLIN);
@@ -70,6 +75,7 @@ void Agent::ServeUntil(int other) {
       event.data.fd == frames_.get() ? ReadRequests() : Retry(event.data.fd);
     }
     while (!deadlines_.empty() && deadlines_.begin()->first <= Clock::now()) Retry(deadlines_.begin()->second);
+    NameSuspects();
   }
 }
 
@@ -98,19 +104,19 @@ void Agent::ReadRequests() {
 void Agent::Begin(Pending call) {
   const RequestHeader& request = call.request;
   if (request.operation == Operation::kSocket) {
-    return Finish(call, {.result = OpenSocket(request.arguments[0], request.arguments[1]), .is_socket = true});
+    const Result opened = OpenSocket(request.arguments[0], request.arguments[1]);
+    const int flags = opened >= 0 && TheCommons().needs_proof_of_rest ? kWantsGoroutines : 0;
+    return Finish(call, {.result = opened, .flags = flags, .is_socket = true});
   }
+  if (request.operation == Operation::kEnded) return OnEnded(std::move(call));
   const auto found = sockets_.find(request.socket);
   if (found == sockets_.end()) return Finish(call, {-EBADF});
   Socket& socket = found->second;
-  const bool is_receive = request.operation == Operation::kReceive;
-  if (is_receive && EndsWork(socket.handle, request.arguments[0]))
-    socket.empty_handed != 0 ? void(--socket.empty_handed) : EndWorkOfOne(socket);
-  const size_t work_before = socket.work.size();
-  const Outcome outcome = Attempt(socket, call);
   const bool has_flags = request.operation == Operation::kReceive || request.operation == Operation::kSend;
-  const bool waits = outcome.result == -EAGAIN && !MustNotWait(request.socket, has_flags ? request.arguments[0] : 0);
-  if (is_receive && !waits) NoteEndOfReceive(socket, request, work_before);
+  const int flags = has_flags ? request.arguments[0] : 0;
+  if (Receives(request.operation) && EndsWork(socket.handle, flags)) readers_.OnAsks(call.caller(), request.socket);
+  const Outcome outcome = Attempt(socket, call);
+  const bool waits = outcome.result == -EAGAIN && !MustNotWait(request.socket, flags);
   waits ? Wait(socket, std::move(call)) : Finish(call, outcome);
 }
 
@@ -129,10 +135,8 @@ void Agent::Retry(int descriptor) {
   const auto found = sockets_.find(descriptor);
   if (found == sockets_.end()) return;
   found->second.waiting.remove_if([&](Pending& call) {
-    const size_t work_before = found->second.work.size();
     const Outcome outcome = Attempt(found->second, call);
     if (outcome.result == -EAGAIN && !(call.deadline && (*call.deadline)->first <= Clock::now())) return false;
-    if (call.request.operation == Operation::kReceive) NoteEndOfReceive(found->second, call.request, work_before);
     Finish(call, outcome);
     return true;
   });
@@ -149,7 +153,7 @@ Agent::Outcome Agent::Attempt(Socket& socket, Pending& call) {
     case Operation::kConnect:
       return {TryConnect(handle, call.data, call.connecting)};
     case Operation::kReceive:
-      return TryReceive(socket, call.request);
+      return TryReceive(handle, call);
     case Operation::kSend: {
       iovec piece{call.data.data(), call.data.size()};
       const msghdr message{nullptr, 0, &piece, 1, call.ancillary.data(), call.ancillary.size()};
@@ -171,21 +175,25 @@ Agent::Outcome Agent::Attempt(Socket& socket, Pending& call) {
   }
 }
 
-// Nothing says which goroutine makes a call. So the next receives are put down to those that hold no message.
-void Agent::NoteEndOfReceive(Socket& socket, const RequestHeader& request, size_t work_before) {
-  const bool counts = TheCommons().needs_proof_of_rest && EndsWork(socket.handle, request.arguments[0]);
-  if (counts && socket.work.size() == work_before) ++socket.empty_handed;
+void Agent::OnEnded(Pending call) {
+  std::vector<Goroutine> ended(call.data.size() / sizeof(Goroutine));
+  std::copy_n(call.data.begin(), ended.size() * sizeof(Goroutine), reinterpret_cast<char*>(ended.data()));
+  for (const Goroutine each : ended) readers_.OnEnded(each);
+  asking_for_suspects_ = std::move(call);
 }
 
-void Agent::EndWorkOfOne(Socket& socket) {
-  if (socket.work.empty()) return;
-  *socket.work.back() = Work{};
-  socket.work.pop_back();
+void Agent::NameSuspects() {
+  const std::set<Goroutine>& all = readers_.suspects();
+  if (!asking_for_suspects_ || all.empty()) return;
+  std::vector<Goroutine> some(std::min<size_t>(all.size(), kMostGoroutinesInReply));
+  std::copy_n(all.begin(), some.size(), some.begin());
+  Finish(*asking_for_suspects_,
+         {.data = {reinterpret_cast<const char*>(some.data()), some.size() * sizeof(Goroutine)}});
+  asking_for_suspects_.reset();
 }
 
-Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
-  const auto [flags, room, ancillary_room] = request.arguments;
-  const Handle& handle = socket.handle;
+Agent::Outcome Agent::TryReceive(const Handle& handle, const Pending& call) {
+  const auto [flags, room, ancillary_room] = call.request.arguments;
   const bool is_idle = handle.slot().idle;
   if (!is_idle && !handle.slot().accepting && TheCommons().backlogs[handle.index].IsEmpty(handle.cookie)) {
     return {-EAGAIN};
@@ -194,9 +202,7 @@ Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
   msghdr message{
       nullptr, 0, &piece, 1, ancillary_room_.data(), std::min<size_t>(ancillary_room, ancillary_room_.size())};
   const Result size = Receive(handle, message, flags | MSG_DONTWAIT);
-  const bool goes_on = IsAtWork() && !socket.work.empty() && !EndsWork(handle, flags);
-  if (goes_on) EndWork();
-  if (IsAtWork()) socket.work.push_back(PassWorkOn());
+  if (IsAtWork()) readers_.OnGiven(call.caller(), handle.descriptor, PassWorkOn());
   if (size == -EAGAIN && is_idle && !TheCommons().paused && !MustNotWait(handle.descriptor, flags)) return {-ENOTCONN};
   if (size < 0) return {size};
   return {size, std::span(room_).first(size), std::span(ancillary_room_).first(message.msg_controllen),
@@ -213,7 +219,7 @@ Agent::Outcome Agent::TryAccept(const Handle& handle, int flags) {
 Result Agent::Remove(Socket& socket) {
   const auto removed = sockets_.extract(socket.handle.descriptor);
   for (Pending& call : socket.waiting) Finish(call, {-EBADF});
-  while (!socket.work.empty()) EndWorkOfOne(socket);
+  readers_.OnClosed(socket.handle.descriptor);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket.handle.descriptor, nullptr);
   return Close(socket.handle);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/frames.h"
+#include "agent/readers.h"
 #include "preload/handles.h"
 
 namespace hitless::exec {
@@ -29,6 +30,8 @@ class Agent {
   using Deadlines = std::multimap<Clock::time_point, int>;  // with the socket
 
   struct Pending {
+    Goroutine caller() const;
+
     RequestHeader request;
     Bytes data, ancillary;
     sctp_assoc_t connecting = 0;
@@ -37,8 +40,6 @@ class Agent {
   struct Socket {
     Handle handle;
     std::list<Pending> waiting;
-    size_t empty_handed = 0;               // goroutines whose receives have brought no message, as at a timeout
-    std::vector<std::atomic<Work>*> work;  // one for each goroutine that has been given a message
   };
   struct Outcome {
     Result result = 0;
@@ -53,11 +54,11 @@ class Agent {
   void Wait(Socket& socket, Pending call);
   void Retry(int descriptor);
   Outcome Attempt(Socket& socket, Pending& call);
-  Outcome TryReceive(Socket& socket, const RequestHeader& request);
-  static void EndWorkOfOne(Socket& socket);
+  Outcome TryReceive(const Handle& handle, const Pending& call);
   Outcome TryAccept(const Handle& handle, int flags);
   Result Remove(Socket& socket);
-  static void NoteEndOfReceive(Socket& socket, const RequestHeader& request, size_t work_before);
+  void OnEnded(Pending call);
+  void NameSuspects();
   void Finish(Pending& call, Outcome outcome);
   Result Adopt(int descriptor);
   void WriteReplies();
@@ -65,6 +66,8 @@ class Agent {
   Owned frames_, descriptors_, epoll_;
   std::unordered_map<int, Socket> sockets_;
   Deadlines deadlines_;
+  Readers readers_;
+  std::optional<Pending> asking_for_suspects_;
   Bytes requests_, replies_;
   Bytes room_ = Bytes(kMaxMessage), ancillary_room_ = Bytes(1024);
 };

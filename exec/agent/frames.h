@@ -10,7 +10,7 @@
 namespace hitless::exec {
 
 enum class Operation : uint32_t {
-  kSocket,     // family, type
+  kSocket,     // family, type; the reply's flags may have kWantsGoroutines
   kListen,     // backlog
   kAccept,     // flags; the reply has the peer's address
   kConnect,    // packed addresses; the result is the association
@@ -20,7 +20,13 @@ enum class Operation : uint32_t {
   kGetOption,  // level, name; the data goes both ways
   kShutdown,   // how
   kClose,
+  kEnded,  // The data are goroutines that have ended. The reply comes once there are more to look for, and names them.
 };
+
+// The number of a goroutine, as a stack trace has it. It is the data of kAccept and kReceive, once the agent has asked.
+using Goroutine = uint64_t;
+constexpr int32_t kWantsGoroutines = 1;
+constexpr uint32_t kMostGoroutinesInReply = 1024;
 
 struct RequestHeader {
   uint32_t data_size = 0;

@@ -168,3 +168,15 @@ def test_a_goroutine_that_waits_finishes_no_message_of_another(run, peer, port, 
     for_ever or program.await_saying("timeout", len(program.said("timeout")) + 2)
     program.stop()
     assert b"hold" in aside.payloads()
+
+
+@pytest.mark.parametrize("way", ["follow", "close"])
+@pytest.mark.parametrize("then", ["hold", "end"])
+def test_a_goroutine_that_leaves_its_socket_is_at_work_until_it_ends(run, peer, port, aside, obedient, way, then):
+    drain_for = 0.5 if then == "hold" else TIMEOUT_S
+    program = run(obedient, *BY_REST, "--drain-for", drain_for, "--finish-within", 0.1)
+    message = f"last: {way} {then}".encode()
+    peer.send(peer.connect(port), message)
+    program.await_saying("left")
+    program.stop()
+    assert aside.payloads() == ([message] if then == "hold" else [])

@@ -23,6 +23,7 @@ const (
 	opGetOption
 	opShutdown
 	opClose
+	opEnded
 )
 
 type requestHeader struct {

@@ -52,6 +52,9 @@ func open(parent int32, c *call) (int, error) {
 		theAgent.ask(int32(socket), &call{operation: opClose})
 		return -1, syscall.EMFILE
 	}
+	if c.reply.flags&wantsGoroutines != 0 {
+		beginToNameGoroutines()
+	}
 	noteNew(c.descriptor)
 	sockets.Lock()
 	defer sockets.Unlock()
@@ -112,7 +115,7 @@ func Accept4(fd, flags int) (int, syscall.Sockaddr, error) {
 	}
 	peer := new(syscall.RawSockaddrInet6)
 	room := bytesAt(unsafe.Pointer(peer), syscall.SizeofSockaddrInet6)
-	accepted, err := open(socket, &call{operation: opAccept, arguments: [3]int{flags}, room: room})
+	accepted, err := open(socket, &call{operation: opAccept, arguments: [3]int{flags}, data: caller(), room: room})
 	if err != nil {
 		return -1, nil, err
 	}
@@ -130,7 +133,7 @@ func Recvmsg(fd int, data, ancillary []byte, flags int) (int, int, int, syscall.
 		return syscall.Recvmsg(fd, data, ancillary, flags)
 	}
 	c := call{operation: opReceive, arguments: [3]int{flags, len(data), len(ancillary)},
-		room: data, ancillaryRoom: ancillary}
+		data: caller(), room: data, ancillaryRoom: ancillary}
 	size, err := theAgent.ask(socket, &c)
 	return size, int(c.reply.ancillarySize), int(c.reply.flags), nil, err
 }

@@ -56,6 +56,17 @@ func obey(conn fork.Conn, message string) {
 	}
 }
 
+// For "last: follow|close hold|end".
+func serveLast(conn fork.Conn, words []string) {
+	if words[1] == "follow" {
+		go serve(conn)
+	} else {
+		conn.Close()
+	}
+	say("left")
+	obey(conn, words[2])
+}
+
 func serve(conn fork.Conn) {
 	for room := make([]byte, 1<<18); ; {
 		switch size, isNotification, err := conn.Read(room); {
@@ -68,6 +79,9 @@ func serve(conn fork.Conn) {
 			return
 		case isNotification:
 			say("notification", fmt.Sprintf("%02x%02x", room[1], room[0]))
+		case strings.HasPrefix(string(room[:size]), "last: "):
+			serveLast(conn, strings.Fields(string(room[:size])))
+			return
 		default:
 			obey(conn, string(room[:size]))
 			conn.Write(room[:size])

@@ -6,12 +6,20 @@ Found by the outside test of `hitless exec` (exec-5).
 
 **Cause.** Kamailio numbers its links, and puts a request's number in its Via as `;i=2`. The response goes back by that link. A successor numbers the inherited links anew, and was given the responses to its predecessor's forwards.
 
-**Fix.** On an inherited association, a response loses that parameter unless this program has written the same number for the same branch. The proxy then sends it to the address in the next Via, as RFC 3261, 18.2.2 says.
+**First fix, since replaced.** On an inherited association, a response lost that parameter unless this program had written the same number for the same branch. The proxy then sent it to the address in the next Via. But a response that comes by UDP or TCP is out of our sight, and the outside test of that change (programs-5) had 17 of 600 such go astray.
 
-**Rejected.** To withhold those responses. A server that is still at work takes the successor's repeat for a retransmission, and answers once, with the old Via. That only answer would be lost.
+**Fix.** We judge the response that the successor *writes*, however it came. It stays on its link if its request came by that link, or its top Via names that peer. Otherwise it takes the link of its request, or the one that its Via names (RFC 3261, 18.2.2). If there is none, it is set aside as `unsent`, under the Via's address. No message is changed any more.
 
-**Cost.** A successor keeps a hash of each of its last 262,144 to 524,288 such requests, and looks for the top Via of each SIP message on an inherited association.
+**A wrong guess.** I expected the table of open reads to have each such request, with its link. But a forward by UDP is an effect, so the predecessor sets those requests aside, and only the Via is left. A Via without `rport` names the port that the client listens on, and the first version set all such clients' responses aside, even on the right link. A host's only link now stands for it.
 
-**What is left.** A response that comes by UDP or TCP is out of our sight, and the test of this change (programs-5) had 17 of 600 such go astray. With `sctp_assoc_reuse` off in Kamailio's script none did, in one run. The unit cannot set that by `--modparam` alone, since the module is not loaded by then.
+| rejected | why |
+| --- | --- |
+| To withhold those responses | A server that is still at work takes the successor's repeat for a retransmission, and answers once, with the old Via. |
+| `sctp_assoc_reuse = 0` | It is an option, which the unit cannot set, and it cuts off clients that do not listen. |
+| To show the successor made-up associations until its numbers are past its predecessor's | It rests on how one program counts. |
 
-**Tests.** `test_the_response_to_a_predecessors_forward_reaches_its_own_client`, and `SipLinksTest`.
+**Cost.** A successor keeps a hash of its last 131,072 to 262,144 requests, and looks for the top Via of each SIP message. A response with no known link costs a pass over the associations.
+
+**What is left.** Two clients on one address whose Vias have neither their source ports nor `rport` cannot be told apart. Their responses are set aside. If one of them has left, its response goes to the other, which is the address that its Via names.
+
+**Tests.** `test_the_response_to_a_predecessors_forward_reaches_its_own_client`, `test_one_that_comes_by_udp_reaches_its_client_or_is_listed`, and `SipLinksTest`.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 namespace hitless::exec {
@@ -46,18 +47,38 @@ absl::string_view SipMessage::Field(absl::string_view name, absl::string_view co
   return {};
 }
 
-SipMessage::Parameter SipMessage::OfTopVia(absl::string_view name) const {
-  const absl::string_view vias = Field("via", "v"), via = vias.substr(0, vias.find(','));
-  const size_t first = via.find(';');
-  if (first == absl::string_view::npos) return {};
-  for (const absl::string_view parameter : absl::StrSplit(via.substr(first + 1), ';')) {
-    const auto [given, value] = NameAndValue(parameter, '=');
-    if (absl::EqualsIgnoreCase(given, name))
-      return {value, static_cast<size_t>(parameter.data() - text_.data()) - 1, parameter.size() + 1};
+absl::string_view SipMessage::TopVia() const {
+  const absl::string_view vias = Field("via", "v");
+  return vias.substr(0, vias.find(','));
+}
+
+absl::string_view SipMessage::OfTopVia(absl::string_view parameter) const {
+  for (const absl::string_view each : absl::StrSplit(NameAndValue(TopVia(), ';').second, ';')) {
+    const auto [name, value] = NameAndValue(each, '=');
+    if (absl::EqualsIgnoreCase(name, parameter)) return value;
   }
   return {};
 }
 
-std::string SipMessage::Branch() const { return absl::AsciiStrToLower(OfTopVia("branch").value); }
+std::string SipMessage::Branch() const { return absl::AsciiStrToLower(OfTopVia("branch")); }
+
+// RFC 3261, 18.2.2, and RFC 3581, 4: `received` and `rport` correct what the sender has said of itself.
+SipMessage::Sender SipMessage::SenderOfRequest() const {
+  constexpr uint32_t kDefaultPort = 5060;
+  const absl::string_view start = NameAndValue(TopVia(), ';').first;
+  const absl::string_view from_transport = absl::StripLeadingAsciiWhitespace(start.substr(start.rfind('/') + 1));
+  const absl::string_view sent_by =
+      from_transport.substr(std::min(from_transport.find_first_of(" \t\r"), from_transport.size()));
+  const size_t colon = std::min(sent_by.find(':', sent_by.find(']') + 1), sent_by.size());
+  Sender sender{OfTopVia("received")};
+  if (sender.host.empty()) sender.host = absl::StripAsciiWhitespace(sent_by.substr(0, colon));
+  sender.host = absl::StripSuffix(absl::StripPrefix(sender.host, "["), "]");
+  uint32_t port = 0;
+  sender.has_source_port = absl::SimpleAtoi(OfTopVia("rport"), &port);
+  const bool has_port =
+      sender.has_source_port || absl::SimpleAtoi(NameAndValue(sent_by.substr(colon), ':').second, &port);
+  sender.port = static_cast<uint16_t>(has_port ? port : kDefaultPort);
+  return sender;
+}
 
 }  // namespace hitless::exec

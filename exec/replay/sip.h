@@ -11,10 +11,10 @@ namespace hitless::exec {
 // A view of what may be a SIP message (RFC 3261, 7).
 class SipMessage {
  public:
-  struct Parameter {
-    absl::string_view value;  // empty if there is none
-    size_t offset = 0;        // of all of it in the message, from its semicolon on
-    size_t size = 0;
+  struct Sender {
+    absl::string_view host;  // a name or an address
+    uint16_t port = 0;
+    bool has_source_port = false;
   };
 
   explicit SipMessage(ByteView message);
@@ -24,10 +24,13 @@ class SipMessage {
   absl::string_view start_line() const { return start_line_; }
   // The value of the first field with that name or its compact form, with any lines that continue it.
   absl::string_view Field(absl::string_view name, absl::string_view compact = {}) const;
-  Parameter OfTopVia(absl::string_view name) const;
   std::string Branch() const;  // of the top Via, in lower case
+  Sender SenderOfRequest() const;
 
  private:
+  absl::string_view TopVia() const;
+  absl::string_view OfTopVia(absl::string_view parameter) const;  // empty if it has none
+
   absl::string_view text_;
   absl::string_view start_line_;
 };

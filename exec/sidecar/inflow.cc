@@ -118,7 +118,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
     context_.sockets.Give(*socket, std::move(record));
   } else if (message && !socket->discards && !association.failed_replay) {
     if (association.replay) association.replay->OnArriving(message->payload);
-    if (association.inherited) context_.sip_links.BeforeDelivery(message->payload);
+    context_.sip_links.OnGiven(association.up.association, message->payload);
     Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
     Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);
     record.header.info.sinfo_ssn = ssn;

@@ -127,7 +127,10 @@ void Outflow::Route(Socket& socket, Write write) {
     // Another thread may have peeled it off meanwhile.
     Socket* const holder = context_.sockets.Find(context_.commons.SlotOf(id).socket);
     if (holder && holder->associations.contains(id)) {
-      return OnWrite(*holder, *AssociationRef(holder->associations.at(id)), std::move(write));
+      const SipLinks::Route route =
+          context_.sip_links.RouteOf(write.payload, *holder->associations.at(id), context_.associations.all);
+      if (!route.link) return SetResponseAside(*holder, route.client, write);
+      return OnWrite(*route.link->socket, *route.link->shared_from_this(), std::move(write));
     }
     if (write.payload.empty()) return;
     if (const AssociationRef ended = context_.associations.aftermath.FindByProgramsId(id); ended && !ended->forgotten) {
@@ -136,6 +139,15 @@ void Outflow::Route(Socket& socket, Write write) {
     }
   }
   context_.counters.writes_lost += write.payload.empty() ? 0 : 1;
+}
+
+// The program is not told, since it would blame the client that it has written to.
+void Outflow::SetResponseAside(const Socket& socket, const Endpoint& client, const Write& write) {
+  ++context_.counters.sends_failed;
+  Association absent;
+  absent.up = {.peer_port = client.port, .local_port = socket.port};
+  absent.peers = {IpOf(client)};
+  context_.aside.AddUnsent(absent, write.AsFailure(0));
 }
 
 void Outflow::OnWrite(Socket& socket, Association& association, Write write) {
@@ -178,7 +190,6 @@ void Outflow::Queue(Association& association, Write write) {
     context_.commits.OnWritten();
   }
   context_.receipts.OnWritten(association, write);
-  if (association.inherited) context_.sip_links.OnWritten(write.payload);
   association.is_signaling =
       protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone || IsSignaling(identifier);
   if (IsOpaqueTraffic(protocol, write.payload)) NotePart(association);

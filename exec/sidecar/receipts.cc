@@ -61,6 +61,7 @@ void Receipts::Inherit(const client::Entries& table) {
     const Read* const read = open_.Find(id);
     if (!read) continue;  // It has gone with its request.
     client::Message message = read->message;
+    context_.sip_links.OnInherited(message.association, message.payload);
     if (read->request != 0) {
       const Read* const request = open_.Find(read->request);
       if (!request || !request->forward) {

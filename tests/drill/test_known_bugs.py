@@ -1,6 +1,6 @@
 """Bugs that show only by chance, or in minutes. They need root and five idle cores.
 
-`make slow-tests` runs them. An open one may pass, but may fail only in its own way.
+`make slow-tests` runs them. An open one may fail only in its own way, and may pass only if it shows `by_chance`.
 """
 
 import os
@@ -14,8 +14,9 @@ ROOT = Path(__file__).parents[2]
 pytestmark = pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it is slow")
 
 
-def known(bug, *values, shows="stall x"):
-    return pytest.param(*values, marks=pytest.mark.xfail(reason=f"journal/bug-{bug}.md", shows=shows))
+def known(bug, *values, shows="stall x", by_chance=False):
+    mark = pytest.mark.xfail(reason=f"journal/bug-{bug}.md", shows=shows, strict=not by_chance)
+    return pytest.param(*values, marks=mark)
 
 
 def mended(*values):
@@ -107,15 +108,13 @@ def test_deaf_standby_takes_no_role_just_after_the_only_handshake(seed):
 
 
 OUTSIDE_SCRIPTS = [
-    known("exec-sip-link-numbers", "sip_response_over_udp_strays", shows="THE BUG SHOWS"),
-    known("exec-go-readers", "go_reader_ends_anothers_work", "--follower", shows="THE BUG SHOWS"),
     known("exec-stp-false-contract", "stp_sets_forwarded_data_aside", shows="THE BUG SHOWS"),
     known("exec-erlang-never-rests", "erlang_never_rests", shows="THE BUG SHOWS"),
     known("last-copies-die-with-the-process", "parked_copies_stay", shows="BUG"),
     known("trace-keeps-the-folder", "trace_keeps_the_folder", shows="THE BUG SHOWS"),
     known("renamed-nodes-change-sides", "renamed_nodes_change_sides", shows="THE BUG SHOWS"),
     known("notices-repeat-after-many-boots", "notices_repeat_after_many_boots", shows="out_notice_repeat"),
-    known("probation-leaves-a-hole", "sacked_messages_wait_behind_a_hole", shows="in_sacked_lost"),
+    known("probation-leaves-a-hole", "sacked_messages_wait_behind_a_hole", shows="in_sacked_lost", by_chance=True),
     known("skip-hides-fresh", "skip_hides_fresh", shows="THE BUG SHOWS"),
     known("lost-claim-blocks-a-spare", "lost_claim_blocks_spare", shows="THE BUG SHOWS"),
     known(
@@ -150,6 +149,7 @@ OUTSIDE_SCRIPTS = [
     mended("feed_reaches_another_peer"),
     mended("flapping_asp"),
     mended("go_reader_ends_anothers_work"),
+    mended("go_reader_ends_anothers_work", "--follower"),
     mended("go_readers"),
     mended("guides_spool_loop"),
     mended("half_a_commit"),
@@ -179,6 +179,7 @@ OUTSIDE_SCRIPTS = [
     mended("restart_changes_application"),
     mended("retry_each_second_rests"),
     mended("set_aside_list_looks_empty"),
+    mended("sip_response_over_udp_strays"),
     mended("slow_asp_is_left_behind"),
     mended("small_send_buffer"),
     mended("sound_helper_counts_as_dead"),

@@ -1,9 +1,11 @@
 """Debian's Kamailio as a proxy, whose successor numbers the links anew."""
 
 import re
+import socket
 
 import hitless
-from lab import PEER, eventually
+import pytest
+from lab import PEER, TIMEOUT_S, eventually
 from soak_kamailio import LIBRARIES
 from test_out_of_reach import wrapped
 
@@ -14,7 +16,8 @@ sctp_children=1
 children=1
 disable_tcp=yes
 auto_aliases=no
-listen=sctp:192.0.2.1:%d
+listen=sctp:192.0.2.1:%(port)d
+listen=udp:127.0.0.1:%(port)d
 mpath="{LIBRARIES}/modules"
 loadmodule "sctp.so"
 request_route {{ forward(); }}
@@ -27,8 +30,12 @@ def request(server_port, client_port, call):
     return "\r\n".join([*lines, f"Call-ID: {call}", "CSeq: 1 MESSAGE", "Content-Length: 0", "", ""]).encode()
 
 
+def calls_in(messages):
+    return [int(re.search(rb"Call-ID: (\d+)", each)[1]) for each in messages]
+
+
 def test_the_response_to_a_predecessors_forward_reaches_its_own_client(run, peer, port, tmp_path):
-    (tmp_path / "k.cfg").write_text(CONFIGURATION % port)
+    (tmp_path / "k.cfg").write_text(CONFIGURATION % dict(port=port))
     script = wrapped(tmp_path, f"exec /usr/sbin/kamailio -DD -E -f {tmp_path}/k.cfg -Y $(mktemp -d -p {tmp_path})")
     peer.listen(port + 1)
     first, clients = run(script, "--finished-by", "answer"), {}
@@ -45,8 +52,39 @@ def test_the_response_to_a_predecessors_forward_reaches_its_own_client(run, peer
     for each in forwards:
         peer.send(each.association, b"SIP/2.0 200 OK" + each.payload[each.payload.index(b"\r\n") :])
     peer.await_messages(10)
-    calls = {
-        client_port: [int(re.search(rb"Call-ID: (\d+)", each)[1]) for each in peer.got(link)]
-        for client_port, link in clients.items()
-    }
+    calls = {client_port: calls_in(peer.got(link)) for client_port, link in clients.items()}
     assert calls == {client_port: [client_port] for client_port in clients}
+
+
+@pytest.mark.parametrize("via_has_port", [True, False])
+def test_one_that_comes_by_udp_reaches_its_client_or_is_listed(run, peer, port, aside, tmp_path, via_has_port):
+    (tmp_path / "k.cfg").write_text(CONFIGURATION % dict(port=port))
+    script = wrapped(tmp_path, f"exec /usr/sbin/kamailio -DD -E -f {tmp_path}/k.cfg -Y $(mktemp -d -p {tmp_path})")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", port + 1))
+        server.settimeout(TIMEOUT_S)
+        first, clients, forwards = run(script, "--finished-by", "answer"), {}, []
+        for client_port in range(20000, 20004):
+            clients[client_port] = peer.connect(port, client_port)
+            last = request(port + 1, client_port if via_has_port else 5060, client_port)
+            last = last.replace(PEER.encode(), b"127.0.0.1", 1).replace(b"=sctp", b"=udp")
+            peer.send(clients[client_port], last)
+            forwards.append(server.recv(4000))
+        peer.client.shutdown(clients.pop(20000))
+        eventually(lambda: peer.of(hitless.Down))
+        first.crash()
+        run(script, "--finished-by", "answer")
+        peer.send(clients[20003], last)
+        server.recv(4000)
+        for each in forwards:
+            server.sendto(b"SIP/2.0 200 OK" + each[each.index(b"\r\n") :], ("127.0.0.1", port))
+
+    def listed():
+        return sorted(calls_in(each for each in aside.payloads() if each.startswith(b"SIP")))
+
+    # The successor has no link of the last number, and dials the address in that Via.
+    undeliverable = [20000] if via_has_port else [20000, 20001, 20002]
+    eventually(lambda: len(peer.got()) + len(listed()) == (4 if via_has_port else 3))
+    assert listed() == undeliverable
+    for client_port, link in clients.items():
+        assert calls_in(peer.got(link)) == ([client_port] if via_has_port else [])

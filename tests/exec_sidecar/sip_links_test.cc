@@ -5,32 +5,91 @@
 namespace hitless::exec {
 namespace {
 
-Bytes SipWith(std::string_view start, std::string_view vias) {
-  const std::string text = std::string(start) + "\r\nCall-ID: 1\r\n" + std::string(vias) + "\r\n\r\nVia: a;i=9";
+Bytes SipWith(std::string_view start, std::string_view via) {
+  const std::string text = fmt::format("{}\r\nCall-ID: 1\r\nVia: SIP/2.0/SCTP {}\r\nVia: b\r\n\r\n", start, via);
   return {text.begin(), text.end()};
 }
 
-Bytes ResponseWith(std::string_view vias) { return SipWith("SIP/2.0 200 OK", vias); }
+Bytes RequestWith(std::string_view via) { return SipWith("INVITE sip:a SIP/2.0", via); }
 
-Bytes Delivered(const SipLinks& links, Bytes message) {
-  links.BeforeDelivery(message);
-  return message;
-}
+class SipLinksTest : public testing::Test {
+ protected:
+  static constexpr client::Association kNowhere = 0, kFirst = 1, kNeighbour = 2, kFar = 3, kGone = 4;
 
-TEST(SipLinksTest, AResponseKeepsOnlyANumberThatThisProgramHasWrittenForItsBranch) {
-  SipLinks links;
-  links.OnWritten(SipWith("INVITE sip:a SIP/2.0", "Via: SIP/2.0/SCTP p;branch=z1;i=2"));
-  const Bytes own = ResponseWith("Via: SIP/2.0/SCTP p;received=q;branch=Z1;i=2");
-  EXPECT_EQ(Delivered(links, own), own);
-  EXPECT_EQ(Delivered(links, ResponseWith("Via: p;branch=z1;i=3")), ResponseWith("Via: p;branch=z1"));
-  EXPECT_EQ(Delivered(links, ResponseWith("v : p\r\n ;i=2;branch=z2")), ResponseWith("v : p\r\n ;branch=z2"));
-}
-
-TEST(SipLinksTest, OnlyTheTopViaOfAResponseIsChanged) {
-  for (const Bytes& message : {ResponseWith("Via: p;branch=z1, q;i=2"), ResponseWith("Via: p\r\nVia: q;i=2"),
-                               ResponseWith("To: p"), SipWith("INVITE sip:a SIP/2.0", "Via: p;i=2"), Bytes{}}) {
-    EXPECT_EQ(Delivered({}, message), message);
+  SipLinksTest() {
+    AddLink(kFirst, "10.0.0.1", 6001);
+    AddLink(kNeighbour, "10.0.0.1", 6002);
+    AddLink(kFar, "2001:db8::1", 5060);
+    sip_.OnSuccession();
   }
+
+  void AddLink(client::Association id, std::string_view address, uint16_t port) {
+    const AssociationRef link = links_[id] = std::make_shared<Association>();
+    link->up = {.association = id, .peer_port = port};
+    link->peers = {IpAddress::Parse(address).value()};
+    link->inherited = true;
+    link->state = Association::State::kOpen;
+  }
+
+  client::Association LinkOfResponse(std::string_view via, client::Association written_on) {
+    const Association* const link = sip_.RouteOf(SipWith("SIP/2.0 200 OK", via), *links_[written_on], links_).link;
+    return link ? link->up.association : kNowhere;
+  }
+
+  SipLinks sip_;
+  SipLinks::Links links_;
+};
+
+TEST_F(SipLinksTest, ResponseToAnInheritedRequestTakesItsLinkWhateverPortItsViaNames) {
+  sip_.OnInherited(kFirst, RequestWith("10.0.0.1;branch=z1"));
+  for (const client::Association written_on : {kFirst, kNeighbour, kFar}) {
+    EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=Z1", written_on), kFirst);
+  }
+}
+
+TEST_F(SipLinksTest, ResponseToAnUnknownRequestGoesToTheAddressInItsVia) {
+  EXPECT_EQ(LinkOfResponse("10.0.0.1:6002;branch=z1", kFirst), kNeighbour);
+  EXPECT_EQ(LinkOfResponse("name : 5060\r\n ;rport=6001;received=10.0.0.1;branch=z1", kFar), kFirst);
+  EXPECT_EQ(LinkOfResponse("[2001:db8::1];branch=z1, SIP/2.0/SCTP 10.0.0.1:6001", kFirst), kFar);
+  EXPECT_EQ(LinkOfResponse("[2001:db8::1]:5060;rport;branch=z1", kFar), kFar);
+}
+
+TEST_F(SipLinksTest, OnlyLinkOfAHostStandsForItUnlessTheViaHasAnotherSourcePort) {
+  EXPECT_EQ(LinkOfResponse("[2001:db8::1]:5070;branch=z1", kFirst), kFar);
+  EXPECT_EQ(LinkOfResponse("[2001:db8::1];rport=5070;branch=z1", kFar), kNowhere);
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kNowhere);
+}
+
+TEST_F(SipLinksTest, ResponseForAClientThatHasGoneReachesNoOther) {
+  sip_.OnInherited(kGone, RequestWith("10.0.0.1:6004;branch=z1"));
+  EXPECT_EQ(LinkOfResponse("10.0.0.1:6004;branch=z1", kFirst), kNowhere);
+  EXPECT_EQ(LinkOfResponse("10.0.0.1:6004;branch=z2", kFirst), kNowhere);
+}
+
+TEST_F(SipLinksTest, ResponseToAnOwnRequestStaysWhereItIsWritten) {
+  sip_.OnGiven(kFirst, RequestWith("192.168.0.1;branch=z1"));
+  sip_.OnGiven(kGone, RequestWith("10.0.0.1;branch=z2"));
+  EXPECT_EQ(LinkOfResponse("192.168.0.1;branch=z1", kFirst), kFirst);
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z2", kNeighbour), kNeighbour);
+}
+
+TEST_F(SipLinksTest, PeerThatCopiesABranchDoesNotGetTheResponse) {
+  sip_.OnGiven(kFirst, RequestWith("10.0.0.1;branch=z1"));
+  sip_.OnGiven(kFar, RequestWith("10.0.0.1;branch=z1"));
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kFirst);
+}
+
+TEST_F(SipLinksTest, ResponseToAForgottenRequestStaysWithItsHost) {
+  for (size_t number = 0; number <= 2 * SipLinks::kMostRemembered; ++number) {
+    sip_.OnGiven(kFirst, RequestWith(fmt::format("10.0.0.1;branch=z{}", number)));
+  }
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z0", kFirst), kFirst);
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z0", kFar), kNowhere);
+}
+
+TEST_F(SipLinksTest, ProgramWithoutAPredecessorIsLeftAlone) {
+  sip_ = {};
+  EXPECT_EQ(LinkOfResponse("10.0.0.1:6002;branch=z1", kFar), kFar);
 }
 
 }  // namespace

@@ -23,8 +23,9 @@ absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals, host:
   if (!state_lock.ok()) return state_lock.status();
   std::error_code not_there_yet;
   const absl::StatusOr<host::FileDescriptor> run_lock =
-      std::filesystem::equivalent(config.run_dir, config.state_dir, not_there_yet) ? host::FileDescriptor()
-                                                                                   : host::LockFolder(config.run_dir);
+      std::filesystem::equivalent(config.run_dir, config.state_dir, not_there_yet)
+          ? host::FileDescriptor()
+          : host::LockSharedFolder(config.run_dir);
   if (!run_lock.ok()) return run_lock.status();
   if (absl::Status status = host::AdoptRetainedReads(config); !status.ok()) return status;
 

@@ -6,6 +6,7 @@
 
 #include "host/config/config.h"
 #include "host/system/errors.h"
+#include "host/system/process.h"
 
 namespace hitless::host {
 namespace {
@@ -20,7 +21,7 @@ ClaimLock::ClaimLock(const std::filesystem::path& run_dir) : folder_(SpareFolder
 }
 
 bool ClaimLock::TryLock() {
-  if (!lock_.valid()) lock_ = FileDescriptor(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock_.valid()) lock_ = OpenLockIn(folder_);
   return lock_.valid() && flock(lock_.get(), LOCK_EX | LOCK_NB) == 0;
 }
 
@@ -41,7 +42,8 @@ absl::Status ClaimLock::Reserve() {
   if (!TryLock()) {
     status = lock_.valid() ? absl::FailedPreconditionError("this machine is claiming a side just now")
                            : SystemError("open " + folder_.string());
-  } else if (const FileDescriptor file(openat(lock_.get(), kReservationFile, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  } else if (const FileDescriptor file(
+                 open((folder_ / kReservationFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
              !file.valid() || futimens(file.get(), nullptr) != 0) {
     status = SystemError("write in " + folder_.string());
   }

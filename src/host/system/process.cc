@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 
 #include <cinttypes>
 #include <csignal>
@@ -18,6 +19,7 @@
 #include "base/assert.h"
 #include "base/bytes.h"
 #include "host/system/clock.h"
+#include "host/system/durable_file.h"
 #include "host/system/errors.h"
 
 namespace hitless::host {
@@ -25,6 +27,27 @@ namespace {
 
 // A predecessor that was just killed holds its lock until the kernel has freed its memory.
 constexpr Duration kLockTimeout = 2s;
+
+// What is later made durable inside the folder is worth nothing unless the folder is.
+absl::Status CreateFolder(const std::filesystem::path& folder) {
+  std::error_code error;
+  if (std::filesystem::create_directories(folder, error)) {
+    for (const std::filesystem::path& each : {folder, folder / ".."}) SyncFolder(each).IgnoreError();
+  }
+  return error ? absl::UnavailableError("cannot create " + folder.string() + ": " + error.message()) : absl::OkStatus();
+}
+
+absl::StatusOr<FileDescriptor> AwaitLock(FileDescriptor lock, const std::filesystem::path& folder) {
+  if (!lock.valid()) return SystemError("open " + folder.string());
+  for (const Instant give_up = Now() + kLockTimeout; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (Now() > give_up) {
+      return absl::UnavailableError("another gateway is using " + folder.string() +
+                                    "; stop it, or give this one its own state_dir and run_dir");
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+  return lock;
+}
 
 }  // namespace
 
@@ -45,24 +68,23 @@ absl::Status AsLastWords(absl::Status failure) {
 }
 
 absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder) {
-  std::error_code error;
-  const bool created = std::filesystem::create_directories(folder, error);
-  if (error) return absl::UnavailableError("cannot create " + folder.string() + ": " + error.message());
-  FileDescriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.valid()) return SystemError("open " + folder.string());
-  // What is later made durable inside the folder is worth nothing unless the folder is.
-  if (created) {
-    fsync(lock.get());
-    fsync(FileDescriptor(openat(lock.get(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());
-  }
-  for (const Instant give_up = Now() + kLockTimeout; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
-    if (Now() > give_up) {
-      return absl::UnavailableError("another gateway is using " + folder.string() +
-                                    "; stop it, or give this one its own state_dir and run_dir");
-    }
-    std::this_thread::sleep_for(5ms);
-  }
-  return lock;
+  if (const absl::Status created = CreateFolder(folder); !created.ok()) return created;
+  return AwaitLock(FileDescriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)), folder);
+}
+
+absl::StatusOr<FileDescriptor> LockSharedFolder(const std::filesystem::path& folder) {
+  if (const absl::Status created = CreateFolder(folder); !created.ok()) return created;
+  return AwaitLock(OpenLockIn(folder), folder);
+}
+
+FileDescriptor OpenLockIn(const std::filesystem::path& folder) {
+  const std::filesystem::path path = folder / "lock";
+  FileDescriptor created(open(path.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!created.valid())
+    return errno == EEXIST ? FileDescriptor(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)) : FileDescriptor();
+  if (struct stat owner{}; stat(folder.c_str(), &owner) == 0)
+    std::ignore = fchown(created.get(), owner.st_uid, owner.st_gid);  // A command may run as root.
+  return created;
 }
 
 bool SetRealtimePriority(pthread_t thread, int priority) {

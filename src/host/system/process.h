@@ -15,6 +15,10 @@ FileDescriptor CatchSignals(std::initializer_list<int> numbers);
 
 // Creates the folder if need be, and keeps every other gateway out of it while the result lives.
 absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder);
+// The same for a folder that other users may open. Whoever can open something can lock it, so this locks a file in it.
+absl::StatusOr<FileDescriptor> LockSharedFolder(const std::filesystem::path& folder);
+// That file, which only the folder's owner can open. It is created if need be.
+FileDescriptor OpenLockIn(const std::filesystem::path& folder);
 
 // For a service that is about to say why it ends. If nobody reads its standard error, that goes nowhere instead: the
 // process must end, or it is never started again.

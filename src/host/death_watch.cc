@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "host/config/parts.h"
+#include "host/daemon/side_addresses.h"
 #include "host/kernel/kernel.h"
 #include "host/system/errors.h"
 #include "host/system/process.h"
@@ -35,7 +35,7 @@ absl::StatusOr<std::unique_ptr<DeathWatch>> DeathWatch::Start(const Config& conf
 }
 
 DeathWatch::DeathWatch(const Config& config, std::function<void()> close_fence, Shared* shared)
-    : close_fence_(std::move(close_fence)), kernel_(KernelPart(config)), shared_(shared) {
+    : close_fence_(std::move(close_fence)), kernel_parts_(KernelPartsOfSide(config)), shared_(shared) {
   for (const pair::Network network : pair::kNetworks) {
     ways_.emplace_back(SocketAddress(config.self().On(network), 0),
                        SocketAddress(config.mate().On(network), config.ports.link));
@@ -73,7 +73,8 @@ void DeathWatch::Wait(int priority) {
   SetRealtimePriority(pthread_self(), priority);
   if (pthread_mutex_lock(&shared_->life) == EOWNERDEAD) {
     Announce();
-    kernel::Kernel::RemoveAddresses(kernel_).IgnoreError();  // The next start tries again.
+    // The next start tries again.
+    for (const kernel::Config& part : kernel_parts_) kernel::Kernel::RemoveAddresses(part).IgnoreError();
   }
   _exit(0);
 }

@@ -9,7 +9,8 @@
 namespace hitless::host {
 
 // A small process that outlives this one, to close its fence and tell the mate at once that it has died. It then
-// removes the service addresses, for which the host would answer once a firewall's flush had removed our rules.
+// removes the side's addresses. The host would answer for them once a firewall's flush had removed our rules, and its
+// applications would not reach a spare that has them.
 //
 // It waits for a robust mutex that the loop's thread holds. The kernel releases that first of all when a process
 // dies, and closes its sockets last, after freeing gigabytes. Without the watch the mate waits for a silence.
@@ -31,7 +32,7 @@ class DeathWatch {
   void Announce();
 
   const std::function<void()> close_fence_;
-  const kernel::Config kernel_;
+  const std::vector<kernel::Config> kernel_parts_;
   Shared* const shared_;
   std::vector<std::pair<SocketAddress, SocketAddress>> ways_;  // from and to, by Network
   pid_t watcher_ = -1;

@@ -41,9 +41,15 @@ void SideAddresses::SetTenure(Instant until, Instant now) {
   }
 }
 
+std::vector<kernel::Config> KernelPartsOfSide(const Config& config) {
+  std::vector<kernel::Config> parts = PartsFor(config);
+  parts.insert(parts.begin(), KernelPart(config));
+  return parts;
+}
+
 absl::Status ClearSide(const Config& config) {
-  absl::Status status = kernel::Kernel::Clear(KernelPart(config));
-  for (const kernel::Config& part : PartsFor(config)) status.Update(kernel::Kernel::Clear(part));
+  absl::Status status;
+  for (const kernel::Config& part : KernelPartsOfSide(config)) status.Update(kernel::Kernel::Clear(part));
   return status;
 }
 

@@ -19,6 +19,9 @@ class SideAddresses {
   bool held_ = false;
 };
 
+// The service addresses, and where there are spares the link and management addresses too.
+std::vector<kernel::Config> KernelPartsOfSide(const Config& config);
+
 // Removes every address, fence and rule that a gateway for this side has left on the machine. They would hinder one for
 // the other side.
 absl::Status ClearSide(const Config& config);

@@ -171,8 +171,12 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
 
   pair::Spare spare(repertoire_.candidates(), std::bind_front(&Lookout::PrepareClaim, this),
                     ReadClaimNote(repertoire_));
+  bool has_noted_claim = spare.is_claiming();
   for (std::vector<Arbiters::Answer> answers; !spare.place();) {
     while (const auto request = spare.PollRequest(Now())) arbiters.Ask(*request);
+    // With the note of a lost claim, the next process would wait for that pair's arbiter, which may be gone by then.
+    if (std::exchange(has_noted_claim, spare.is_claiming()) && !has_noted_claim)
+      WriteServiceNote(repertoire_, std::nullopt).IgnoreError();
     spare.is_claiming() ? claim_lock_.Take().IgnoreError()
                         : claim_lock_.Release();  // A former process may have claimed.
     const std::optional<uint32_t> signal = arbiters.Wait(spare.deadline(), signals, answers);

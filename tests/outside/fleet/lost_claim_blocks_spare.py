@@ -22,7 +22,7 @@ def script():
     time.sleep(5)
     note = read(f"disk-{loser}/state/spare/serving.txt")
     say(f"{winner} has won; the note of {loser} says {note!r}")
-    if not CONTROL and not note.startswith("claim"):
+    if not CONTROL and not note:  # Only a claim makes a spare write one.
         raise HarnessFailure("there was no race")
 
     f.term(winner), f.term("1b")

@@ -8,30 +8,41 @@
 namespace hitless::cli {
 namespace {
 
-// Returns what would change on either machine, if both would take their files and then be alike.
-absl::StatusOr<std::set<std::string>> RehearseReload(FleetMember& member) {
+struct Rehearsal {
+  std::set<std::string> changed;  // on either machine
+  bool regains_arbiter = false;   // One lacks it now, and both would have it.
+};
+
+// It fails unless both machines would take their files and then be alike.
+absl::StatusOr<Rehearsal> RehearseReload(FleetMember& member) {
   std::set<std::string> changed;
+  bool lacks_arbiter = false, all_log_in = true;
   std::vector<host::Settings> settings;
   for (const Node& node : member.pair.nodes) {
-    const absl::StatusOr<Json> reply = ParseReply(node.client.Command("/reload/dry-run"));
+    const absl::StatusOr<Json> reply =
+        node.status.ok() ? ParseReply(node.client.Command("/reload/dry-run")) : node.status.status();
     if (!reply.ok()) return Explain(node.name, reply.status());
+    lacks_arbiter |= node.status->at("arbiter_reachable") == false;
+    all_log_in &= reply->value("logs_in", false);
     changed.merge(reply->at("changed").get<std::set<std::string>>());
     settings.push_back(reply->at("settings").get<host::Settings>());
   }
   member.settings = settings.front();
   std::vector<std::string> unlike = host::Differences(settings.front(), settings.back());
   std::erase_if(unlike, std::not_fn(host::MustMatchMate));
-  if (unlike.empty()) return changed;
+  if (unlike.empty()) return Rehearsal{changed, lacks_arbiter && all_log_in};
   return absl::FailedPreconditionError(fmt::format("its two files differ in: {}", fmt::join(unlike, ", ")));
 }
 
 absl::StatusOr<std::string> ReloadPair(FleetMember& member, const ProcedureOptions& options) {
   member.Refresh();
-  // The reload may be what mends a flaw, as after one that was cut short.
+  // The reload may be what mends a flaw, as after one that was cut short, or what brings the arbiter's new password.
   const absl::Status ready = member.Protection(/*bears_flaws=*/true);
-  const auto changed = ready.ok() ? RehearseReload(member) : ready;
-  if (!changed.ok()) return Explain("it was not touched", changed.status());
-  const std::string parts = changed->empty() ? "nothing" : fmt::to_string(fmt::join(*changed, ", "));
+  const absl::StatusOr<Rehearsal> rehearsal = RehearseReload(member);
+  if (!ready.ok() && !(rehearsal.ok() && rehearsal->regains_arbiter)) return Explain("it was not touched", ready);
+  if (!rehearsal.ok()) return Explain("it was not touched", rehearsal.status());
+  const std::set<std::string>& changed = rehearsal->changed;
+  const std::string parts = changed.empty() ? "nothing" : fmt::to_string(fmt::join(changed, ", "));
   if (options.dry_run) return "would change " + parts;
 
   const size_t standby = member.pair.nodes[0].Is("standby") ? 0 : 1;

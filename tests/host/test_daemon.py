@@ -231,6 +231,33 @@ def test_status_says_when_memory_alone_is_chosen(pair):
     until(lambda: "memory alone  b has wal.always off" in pair.command("a", "status").stdout)
 
 
+HUNG_DISK = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int rename(const char* from, const char* to) {
+  while (strstr(to, "/maintenance") && access("hangs", F_OK) == 0) usleep(10000);
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
+
+
+def test_maintenance_on_a_hung_disk_holds_up_no_other_command(pair):
+    compile_it = "cc", "-shared", "-fPIC", "-x", "c", "-o", "hung.so", "-"
+    subprocess.run(compile_it, input=HUNG_DISK, text=True, cwd=pair.folder, check=True)
+    pair.processes["b"].terminate()
+    pair.processes["b"].wait()
+    pair.start("b", launcher=("env", "LD_PRELOAD=./hung.so", "ASAN_OPTIONS=verify_asan_link_order=0"))
+    until(pair.protected)
+    (pair.folder / "hangs").touch()
+    for _ in range(4):
+        assert "the disk" in pair.command("b", "maintenance", "on", "--reason", "it hangs").stderr
+    assert pair.status("b")["maintenance"] is None
+    (pair.folder / "hangs").unlink()
+    until(lambda: pair.status("b")["maintenance"] == "it hangs")
+
+
 def test_second_process_on_the_same_folders_disturbs_nothing(pair):
     second = pair.command("a", "run")
     assert second.returncode == 1 and "another gateway is using" in second.stderr

@@ -94,3 +94,15 @@ def test_an_idle_spares_maintenance_outlasts_its_disk_and_keeps_a_roll_away(flee
     assert (state / "maintenance").read_text() == "a disk\n"
     _roll(fleet, turns=2)
     assert "spare0" not in (fleet.folder / "asked").read_text()
+
+
+def test_fleet_reload_brings_a_pair_the_password_that_etcd_now_wants(fleet, folder):
+    reload = *_words("reload"), "--key-dir", "pair0/fleet"
+    fleet.office.shell("echo another | etcdctl --user root:secret user passwd hitless-pair0 --interactive=false")
+    eventually(lambda: not any(each.status()["arbiter_reachable"] for each in fleet.gateways.values()))
+    eventually(lambda: not any(each.status()["redundant"] for each in fleet.gateways.values()))
+    assert "it was not touched" in fleet.office.ask(*reload, expect=1)["failed"][0]["why"]
+    for file in folder.rglob("etcd.password"):
+        file.write_text("another\n")
+    assert fleet.office.ask(*reload)["done"] == ["pair0"]
+    eventually(lambda: fleet.spare_states() == {"spare0": "idle"})

@@ -121,7 +121,7 @@ absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run) {
   // What can fail comes first. A socket that was opened for nothing does no harm.
   const auto arbiter = LogInAgain(*loaded, changed);
   if (!arbiter.ok()) return arbiter.status();
-  Reloaded reloaded{changed, SettingsOf(*loaded)};
+  Reloaded reloaded{changed, SettingsOf(*loaded), /*logs_in=*/arbiter->client != nullptr};
   if (dry_run) return reloaded;
   Gateway& gateway = daemon.gateway();
   absl::Status status =

@@ -8,6 +8,7 @@ namespace hitless::host {
 struct Reloaded {
   std::vector<std::string> changed;
   Settings settings;
+  bool logs_in = false;  // The arbiter has answered with the credentials that the files have now.
 };
 
 // Reads the daemon's file again. It changes nothing if the file is wrong, or if

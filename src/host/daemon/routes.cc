@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -133,13 +134,27 @@ class Routes {
 
   static AdminReply ReplyTo(const absl::StatusOr<Reloaded>& reloaded) {
     if (!reloaded.ok()) return AdminReply::Error(409, std::string(reloaded.status().message()));
-    return {.body = Json{{"changed", reloaded->changed}, {"settings", reloaded->settings}}.dump()};
+    return {.body =
+                Json{{"changed", reloaded->changed}, {"settings", reloaded->settings}, {"logs_in", reloaded->logs_in}}
+                    .dump()};
   }
 
   // The body is {"reason": TEXT}, or {} to end it.
   AdminReply PostMaintenance(const AdminRequest& request) {
+    // A disk may hang for ever, and the other commands need this thread.
+    constexpr Duration kPatienceForDisk = 5s;
     const std::lock_guard lock(maintaining_);
-    const std::optional<std::string> reason = TextIn(request, "reason");
+    if (maintenance_change_.valid() && maintenance_change_.wait_for(0s) != std::future_status::ready)
+      return AdminReply::Error(503, "nothing was changed, because the disk has yet to take an earlier change");
+    maintenance_change_ = std::async(std::launch::async, &Routes::ChangeMaintenance, this, TextIn(request, "reason"));
+    if (maintenance_change_.wait_for(kPatienceForDisk) != std::future_status::ready)
+      return AdminReply::Error(503, "the disk does not answer; the change will take effect when it does");
+    AdminReply reply = maintenance_change_.get();
+    if (reply.status == 200) daemon_.AwaitBackups();
+    return reply;
+  }
+
+  AdminReply ChangeMaintenance(const std::optional<std::string>& reason) {
     const auto state_dir = daemon_.OnLoop([&daemon = daemon_] { return MaintenanceFolder(daemon.config()); });
     if (!state_dir) return Unresponsive();
     const absl::Status written = WriteMaintenance(*state_dir, reason);
@@ -148,7 +163,6 @@ class Routes {
       daemon.SetMaintenance(reason);
       return true;
     });
-    if (done) daemon_.AwaitBackups();
     return done ? AdminReply{.body = "{}"} : Unresponsive();
   }
 
@@ -182,6 +196,7 @@ class Routes {
   Daemon& daemon_;
   Associations associations_;
   std::mutex maintaining_;
+  std::future<AdminReply> maintenance_change_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "aside/open_read.h"
+#include "cli/spool_filter.h"
 #include "host/retained/archive_calls.h"
 #include "host/system/clock.h"
 #include "mailbox/retained_reads.h"
@@ -53,12 +54,27 @@ absl::Status GatherOpenReads(const Pair& pair, const std::string& application, a
   }
 }
 
+// Those that were sealed without the word of some machine.
+absl::StatusOr<std::vector<uint64_t>> LineagesGivenUp(const Pair& pair) {
+  const std::optional<std::vector<mailbox::Seal>> seals = AskForSeals((*pair.Primary())->client);
+  if (!seals) return absl::UnavailableError("The primary does not say whether a machine was given up.");
+  std::vector<uint64_t> lineages;
+  for (const mailbox::Seal& seal : *seals) {
+    if (seal.has_given_up) lineages.push_back(seal.lineage.number());
+  }
+  return lineages;
+}
+
 // It goes on past a failure, and remembers the first.
 class RetainedGatherer {
  public:
   RetainedGatherer(const host::Key& key, const Pair& pair, std::string application, aside::OneList& list)
       : key_(key), application_(std::move(application)), list_(list) {
     for (const Node& node : pair.nodes) machines_.push_back(&node);
+    const absl::StatusOr<std::vector<uint64_t>> lineages = LineagesGivenUp(pair);
+    status_ = lineages.status();
+    for (const uint64_t lineage : lineages.value_or(std::vector<uint64_t>()))
+      given_up_.push_back(Archive::File::OfGivenUp(application_, lineage));
   }
 
   // Blocks that have left the state before a page was made are in files by then.
@@ -83,7 +99,7 @@ class RetainedGatherer {
 
   void TakeNewFiles() {
     std::map<Archive::File, std::vector<const Node*>> holders;
-    std::vector<Archive::File> expected;
+    std::vector<Archive::File> expected, offered;
     std::map<Archive::Run, uint32_t> released_before;
     std::string silent;
     std::erase_if(machines_, [&](const Node* node) {
@@ -96,6 +112,7 @@ class RetainedGatherer {
         if (file.run.application == application_ && !taken_.contains(file)) holders[file].push_back(node);
       }
       std::ranges::copy(answer->sole_files, std::back_inserter(expected));
+      std::ranges::copy(answer->offered, std::back_inserter(offered));
       for (const auto& [run, before] : answer->inventory.releases)
         released_before[run] = std::max(released_before[run], before);
       return false;
@@ -108,11 +125,15 @@ class RetainedGatherer {
     for (const auto& [file, nodes] : holders) TakeFile(file, nodes);
     if (moved_ != 0 && !taken_.contains(Archive::File::FirstOf(application_)))
       Fail("both machines have lost their files since the last drop");
-    for (const Archive::File& file : expected) {
-      if (file.run.application == application_ && !taken_.contains(file) &&
-          file.last_second >= released_before[file.run])
-        Fail("a disk has been lost since the last drop, before the other had fetched all of its files");
-    }
+    const auto is_missing = [&](const Archive::File& file) {
+      return file.run.application == application_ && !taken_.contains(file) &&
+             file.last_second >= released_before[file.run];
+    };
+    if (std::ranges::any_of(expected, is_missing))
+      Fail("a disk has been lost since the last drop, before the other had fetched all of its files");
+    if (std::ranges::any_of(offered, is_missing)) Fail("a machine that has lost its side has yet to hand in its files");
+    if (std::ranges::any_of(given_up_, is_missing))
+      Fail("a machine has been given up since the last `hitless mailbox drop --retained`");
   }
 
   void TakeFile(const Archive::File& file, std::span<const Node* const> holders) {
@@ -135,6 +156,7 @@ class RetainedGatherer {
   uint32_t run_at_work_ = 0;           // as of the first page
   std::vector<const Node*> machines_;  // that have answered so far
   std::optional<uint64_t> moved_;
+  std::vector<Archive::File> given_up_;
   std::set<Archive::File> taken_;
   absl::Status status_;
 };
@@ -204,7 +226,9 @@ void AwaitEndOfReaders(const Pair& pair, const std::string& application) {
 }
 
 Outcome DropRetained(const Pair& pair, const std::string& application) {
-  Json files = {{"application", application}};
+  const absl::StatusOr<std::vector<uint64_t>> given_up = LineagesGivenUp(pair);
+  if (!given_up.ok()) return given_up.status();
+  Json files = {{"application", application}, {"given_up", *given_up}};
   bool has_moved_any = false;
   for (bool may_have_ended = true; std::exchange(may_have_ended, false);) {
     const absl::Status status = AskOfRetained(pair, application, "/mailbox/drop-retained", [&](const Json& page) {

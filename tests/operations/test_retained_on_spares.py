@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 
-import pytest
 from rig import eventually
 from spared_fleet import SparedFleet
 
@@ -89,7 +88,28 @@ def test_a_replaced_machine_hands_in_those_that_only_it_has(folder):
         fleet.close()
 
 
-@pytest.mark.xfail(shows="the export passes for whole")
+def test_an_export_fails_while_files_that_were_offered_have_not_come(folder):
+    fleet = _make_fleet(folder, spares=1)
+    try:
+        fleet.start()
+        _read_and_die(fleet)
+        eventually(lambda: _files(folder / "pair0/a") == _files(folder / "pair0/b") != set())
+        primary = fleet.gateways["pair0", "a"]
+        fleet.power_off(("pair0", "b"))
+        eventually(lambda: primary.status().get("held_by") == {"b": "spare0"}, 40)
+        _await_protection(fleet)
+        some = next((folder / "pair0/b").glob("state/retained-pair0/[1-9]*"))
+        (some.parent / f"9{some.name[1:]}").mkdir()  # It is offered, and cannot be read.
+        assert _retained(primary) == list(range(MESSAGES))
+        fleet.power_on(("pair0", "b"))
+        command = "hitless", "mailbox", "export", "--retained", "-a", "app", "--config", primary.config
+        eventually(lambda: "has yet to hand in" in primary.host.run(*command).stderr, 30)
+        primary.host.shell(f"hitless mailbox drop --retained -a app --config {primary.config}")
+        assert _retained(primary) == []
+    finally:
+        fleet.close()
+
+
 def test_an_export_fails_if_a_machine_that_was_given_up_had_the_only_copies(folder):
     fleet = _make_fleet(folder, spares=0)
     try:
@@ -103,7 +123,10 @@ def test_an_export_fails_if_a_machine_that_was_given_up_had_the_only_copies(fold
         eventually(lambda: survivor.status().get("spools_wait_for") == ["a"], 40)
         survivor.host.shell(f"hitless spool give-up a --config {survivor.config}")
         command = "hitless", "mailbox", "export", "--retained", "-a", "app", "--config", survivor.config
+        eventually(lambda: "has been given up" in survivor.host.run(*command).stderr)
         assert survivor.host.run(*command).returncode != 0, "the export passes for whole"
+        survivor.host.shell(f"hitless mailbox drop --retained -a app --config {survivor.config}")
+        assert _retained(survivor) == []
     finally:
         fleet.close()
 

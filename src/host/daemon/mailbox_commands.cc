@@ -118,10 +118,14 @@ class MailboxCommands {
     });
   }
 
-  // {"run_at_work": NUMBER, "has_moved_any": BOOLEAN}. It changes only this machine's disk, in any role.
+  // {"run_at_work": NUMBER, "has_moved_any": BOOLEAN, "given_up": [LINEAGE, ...]}. It changes only this machine's disk,
+  // in any role.
   AdminReply DropArchived(const Body& body) {
     Archive& archive = daemon_.archivist().archive();
-    absl::Status status = archive.Drop(Now(), {body.at("application"), body.at("run_at_work")});
+    std::vector<Archive::File> missing;
+    for (const uint64_t lineage : body.value("given_up", std::vector<uint64_t>()))
+      missing.push_back(Archive::File::OfGivenUp(body.at("application"), lineage));
+    absl::Status status = archive.Drop(Now(), {body.at("application"), body.at("run_at_work")}, missing);
     const auto first = Archive::File::FirstOf(body.at("application"));  // What both disks had lost is missed no more.
     if (status.ok() && body.value("has_moved_any", false) && !archive.Has(first))
       status = archive.Add(Now(), first, {});

@@ -233,9 +233,12 @@ std::vector<Archive::Release> Archive::ReleasesOfWholeRuns(const auto& is_meant)
 }
 
 // The files go first, since the disk may be full.
-absl::Status Archive::Drop(Instant now, const Run& spared) {
-  const std::vector<Release> releases =
+absl::Status Archive::Drop(Instant now, const Run& spared, std::span<const File> missing) {
+  std::vector<Release> releases =
       ReleasesOfWholeRuns([&](const Run& run) { return run.application == spared.application && run != spared; });
+  for (const File& file : missing) {
+    if (Lacks(file)) releases.push_back({file.run, file.last_second + 1});
+  }
   absl::Status status = Apply(now, releases);
   for (const Release& release : releases) status.Update(Add(now, DropNoteOf(release), {}));
   return status;

@@ -45,6 +45,10 @@ class Archive {
     uint32_t size = 0;
 
     static File FirstOf(std::string application) { return {.run = {std::move(application)}}; }
+    // It stands for whatever a machine that was given up may have had of that lineage. No disk has it.
+    static File OfGivenUp(std::string application, uint64_t lineage) {
+      return {.run = {std::move(application), static_cast<uint32_t>((lineage >> 32) + 2 * lineage) | 1U << 31}};
+    }
     bool is_first() const { return run.number == 0; }
     friend auto operator<=>(const File&, const File&) = default;
     static void Fields(auto& self, auto&& visit) { visit(self.serial, self.run, self.last_second, self.size); }
@@ -85,8 +89,9 @@ class Archive {
   bool CheckNext();
 
   absl::Status Apply(Instant now, std::span<const Release> releases);
-  absl::Status Remove(const File& file);              // that is released, or that its pair has taken over
-  absl::Status Drop(Instant now, const Run& spared);  // the other runs of that application
+  absl::Status Remove(const File& file);  // that is released, or that its pair has taken over
+  // Releases the other runs of that application, and the runs of `missing`.
+  absl::Status Drop(Instant now, const Run& spared, std::span<const File> missing = {});
   // Releases the oldest files that their runs do not need, while they are beyond the ring or the room is short.
   absl::Status Trim(Instant now, size_t wal_room);
   void Expire(Instant now);  // the runs that have not been at work for the stated time

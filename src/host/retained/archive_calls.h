@@ -23,12 +23,13 @@ struct ArchiveAnswer {
   Bytes contents;
   bool is_readable = true;
   std::vector<Archive::File> sole_files;  // as the primary's state names them (see Archivist)
+  std::vector<Archive::File> offered;     // by a machine that has lost its side, and yet to come
 
   static void Fields(auto& self, auto&& visit) {
     auto& listed = self.inventory;
     visit(listed.edition, listed.at_work, listed.files, listed.releases, self.has_file, self.contents,
           Appended(self.is_readable), Appended(listed.damaged), Appended(listed.has_unchecked),
-          Appended(self.sole_files));
+          Appended(self.sole_files), Appended(self.offered));
   }
 };
 

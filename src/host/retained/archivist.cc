@@ -185,7 +185,7 @@ void Archivist::Tidy() {
   }
   if (!is_open_) return Warn(absl::UnavailableError("their folder cannot be listed"));
   const Sight seen = sight();
-  archive_.Expect(Now(), seen.sole_files.value_or(std::vector<Archive::File>()));
+  Expect();
   archive_.NoteAtWork(Now(), RunsOf(seen.at_work));
   Warn(archive_.Apply(Now(), seen.at_work));
   Warn(archive_.Trim(Now(), seen.wal_room));
@@ -199,6 +199,18 @@ void Archivist::Tidy() {
                "The retained reads have half of their room on this disk. When that is full, the program is not fed.");
   }
   NoteShared([&](const Archive::File& file) { return !archive_.Has(file); });
+}
+
+// On the writer's thread, which alone changes `offered_`.
+void Archivist::Expect(std::span<const Archive::File> offered) {
+  std::set<Archive::File> lacking = offered_;
+  lacking.insert(offered.begin(), offered.end());
+  std::erase_if(lacking, [&](const Archive::File& file) { return file.is_first() || !archive_.Lacks(file); });
+  std::vector<Archive::File> expected = sight().sole_files.value_or(std::vector<Archive::File>());
+  expected.insert(expected.end(), lacking.begin(), lacking.end());
+  archive_.Expect(Now(), std::move(expected));
+  const std::lock_guard lock(mutex_);
+  offered_.swap(lacking);
 }
 
 // A file that another disk has named stays in the sample until this one has it too, or it is released.
@@ -313,6 +325,10 @@ AdminReply Archivist::Answer(const AdminRequest& request) {
       answer.contents = std::move(contents).value_or(Bytes());
       answer.has_file = archive_.Has(*question.file);
     } else {
+      {  // First, so that a file that comes meanwhile is in one of the two lists.
+        const std::lock_guard lock(mutex_);
+        answer.offered = {offered_.begin(), offered_.end()};
+      }
       answer.inventory = archive_.List(question.known_edition);
       answer.inventory.at_work = RunsOf(seen.at_work);
       if (seen.sole_files) answer.sole_files = *seen.sole_files;
@@ -329,6 +345,7 @@ ArchiveOfferReply Archivist::TakeOffer(ArchiveOffer offer) {
   std::future<ArchiveOfferReply> taken = reply->get_future();
   writer_.Push([this, reply, offer = std::move(offer)] {
     if (offer.given && archive_.Lacks(*offer.given)) Store(*offer.given, offer.contents);
+    Expect(offer.files);
     const bool is_shared_now = Now() < all_shared_at_.load() + 3 * kIdleArchiveStep;
     const auto theirs = is_shared_now ? mates() : std::make_shared<const Archive::Inventory>();
     reply->set_value(ReplyToOffer(offer, archive_, *theirs));

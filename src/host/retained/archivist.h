@@ -78,6 +78,7 @@ class Archivist {
   absl::Status AddUnshared(const Archive::File& file, ByteView contents, uint64_t parcel);
   void NoteShared(const auto& needs_no_more_copies);
   void Tidy();
+  void Expect(std::span<const Archive::File> offered = {});
   void ReviseSoleFiles(const std::vector<Archive::File>& before);
   void Check();
   void FollowMate(const Config& config);
@@ -107,10 +108,11 @@ class Archivist {
   Instant tidy_at_ = kLongAgo;
   Instant look_at_verdict_at_ = kLongAgo;
 
-  mutable Mutex mutex_;  // for these five
+  mutable Mutex mutex_;  // for these six
   Sight sight_;
   std::vector<Saved> saved_;                    // news for the loop
   std::map<Archive::File, uint64_t> unshared_;  // the parcels in the state that only this disk is known to have
+  std::set<Archive::File> offered_;             // by other machines, and lacking here
   std::optional<Revision> revision_;            // of the sole files, for the loop
   std::shared_ptr<const Archive::Inventory> mates_ = std::make_shared<Archive::Inventory>();
 

@@ -81,7 +81,7 @@ Instant Durability::EndTurn() {
   if (mate_) mate_->EndTurn(mate_gates());
   const size_t turn_bytes = local_.EndTurn(relief(), is_sole());
   TrackUnsynced(turn_bytes);
-  return wal() ? WeighDisks() : kNever;
+  return WeighDisks();
 }
 
 void Durability::TrackUnsynced(size_t turn_bytes) {
@@ -95,6 +95,7 @@ void Durability::TrackUnsynced(size_t turn_bytes) {
 }
 
 Instant Durability::WeighDisks() {
+  if (!wal()) return kNever;
   const LogIndex first = OnFirstDisk(), second = std::min(wal()->Holds(), OnMatesDisk());
   if (!MatesDiskWorksAndCounts() || !wal()->is_whole()) {
     leads_.clear();

@@ -34,6 +34,8 @@ class Durability {
   void MatchWalToRules();
   // Hands the facts so far to the mate and the WAL, unless more are to join them. Returns when to be called again.
   Instant EndTurn();
+  // EndTurn does this too: it brings Committed() up to date with the disks. Returns when the grace ends.
+  Instant WeighDisks();
   void TellMateOfDisk();
   // In place of EndTurn, after the mate has had the last facts. Returns what it has not confirmed.
   Unreplicated HandOver();
@@ -68,7 +70,6 @@ class Durability {
   Unreplicated unreplicated() const;
   void StartWal();
   void TrackUnsynced(size_t turn_bytes);
-  Instant WeighDisks();
   bool HasAllRevealed() const;
   bool IsMateNamed() const;
   bool MateHasSoundDisk() const { return IsMateNamed() && local_.mates_disk().is_sound; }

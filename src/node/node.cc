@@ -294,6 +294,11 @@ Instant Node::Turn(Instant now, bool gathers) {
   return std::min({deadline, load_deadline, SetTick(), context_.mate.deadline(), context_.membership.deadline()});
 }
 
+Instant Node::NextRelease(Instant now) {
+  context_.watch.Advance(now);
+  return primary() && is_calm() ? primary()->NextRelease() : kLongAgo;
+}
+
 // Both machines apply the same facts, so both would stop. A wrong count only misjudges the room, and reveals nothing.
 void Node::CheckAccounts() {
   if (!replica_->mailboxes.RecountIfWrong()) return;

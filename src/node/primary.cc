@@ -211,6 +211,11 @@ Instant Primary::EndTurn() {
   return more ? context_.watch.now() : std::min(input_due, grace_ends);
 }
 
+Instant Primary::NextRelease() {
+  const Instant grace_ends = durability_.WeighDisks();
+  return gate_.CanRelease(durability_.Committed()) ? kLongAgo : grace_ends;
+}
+
 void Primary::PassBarrier() {
   constexpr Duration kMateForwardsWithin = 1s;
   const Instant confirmed_at = context_.membership.confirmed_at();

@@ -55,6 +55,7 @@ class Primary final : public Work, private sctp::PacketSink {
   // what the inputs have asked for into facts and output, after which the state is fit to hand over.
   Instant Flush(mailbox::Server& server, bool gathers);
   Instant EndTurn() override;
+  Instant NextRelease();  // as in Node
 
   // In place of EndTurn, when the record has made the standby primary. Output still in the gate is dropped, as in
   // any takeover. The primary has let go of the log afterwards.

@@ -102,5 +102,51 @@ TEST_F(Urgent, CommitThatAThreadWaitsForGathersNoOthers) {
   EXPECT_FALSE(Commit(/*hurries=*/false));
 }
 
+// The primary has a turn only when it expects to release output, as between two rounds.
+class BetweenRounds : public Urgent {
+ protected:
+  // Returns how long a commit waits.
+  Duration TimeCommit() {
+    pair.disk_stalls.reset();
+    Idle(5ms);
+    pair.disk_stalls = late_disk;
+    Commit(/*hurries=*/true);
+    const auto released = [&] { return pair.node(Side::kA).counters().commit.counts; };
+    const auto before = released();
+    if (!has_every_turn) {
+      pair.skips_turn = [&](Node& node, Instant now) {
+        const bool skips = node.NextRelease(now) > now;
+        turns += !skips && node.role() == Role::kPrimary;
+        return skips;
+      };
+    }
+    Duration waited{};
+    for (; released() == before && waited < 10ms; waited += pair.tick) pair.RunFor(pair.tick);
+    return waited;
+  }
+
+  void ExpectOneTurnToBeAsQuickAsAll() {
+    const Duration with_every_turn = TimeCommit();
+    ASSERT_GT(with_every_turn, pair.tick);
+    has_every_turn = false;
+    EXPECT_EQ(TimeCommit(), with_every_turn);
+    EXPECT_EQ(turns, 1);
+  }
+
+  std::optional<Side> late_disk;
+  bool has_every_turn = true;
+  int turns = 0;
+};
+
+TEST_F(BetweenRounds, OnlyTheLastReportOfACommitNeedsATurn) {
+  pair.sync_takes = 1ms;
+  ExpectOneTurnToBeAsQuickAsAll();
+}
+
+TEST_F(BetweenRounds, OutputLeavesWhenTheGraceOfALateDiskEnds) {
+  late_disk = Side::kB;
+  ExpectOneTurnToBeAsQuickAsAll();
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -138,12 +138,16 @@ void Gateway::ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter, uint64_t
 }
 
 // A timer that falls due between rounds waits too, since a turn of its own would cost as much as one with load.
+// Only the end of the second disk's grace does not, since output waits for it.
 void Gateway::Wait(Instant due) {
   gathers_ = Now() < next_round_at_;
   if (gathers_ && due <= turn_began_at_) return void(loop_.Wait(due, Urgency::kControl));
-  while (Now() < next_round_at_) {
-    if (loop_.Wait(pool_.Help() ? kLongAgo : next_round_at_, Urgency::kControl)) return;
+  const Instant release_at = gathers_ ? node_.NextRelease(Now()) : kNever;
+  const Instant until = release_at > Now() ? std::min(release_at, next_round_at_) : next_round_at_;
+  while (Now() < until) {
+    if (loop_.Wait(pool_.Help() ? kLongAgo : until, Urgency::kControl)) return;
   }
+  if (until < next_round_at_) return;
   gathers_ = false;
   if (std::exchange(awaits_more_pings_, false) && loop_.Wait(std::min(due, Now() + kPingsGather), Urgency::kControl))
     return;
@@ -164,7 +168,9 @@ void Gateway::TakeInput(Instant now) {
 }
 
 // A turn after a sleep runs cold code, and takes several times as long as reading a sign of life.
+// Between rounds it is only for output, for urgent news, and for what the last one has left undone.
 bool Gateway::IsNodeDue() {
+  if (gathers_ && node_.pace().gather > 0s) return node_due_ <= turn_began_at_ || node_.NextRelease(Now()) <= Now();
   if (loop_.PollNews() || node_.pace().gather > 0s) node_due_ = kLongAgo;
   return Now() >= node_due_;
 }
@@ -172,7 +178,7 @@ bool Gateway::IsNodeDue() {
 Instant Gateway::Turn() {
   const bool is_due = IsNodeDue();
   if (is_due && heed() == Urgency::kLoad) peers_.PollHeartbeats();
-  const Instant now = turn_began_at_ = is_due ? HearMateUntilNow() : Now();
+  const Instant now = is_due ? turn_began_at_ = HearMateUntilNow() : Now();
   Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : is_due ? RunNode(now) : node_due_;
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
@@ -326,6 +332,7 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
     loop_.Post([this, request, reading = std::move(reading)] {
       if (!reading.ok()) complaints_.OnFailure(Now(), request, reading.status());
       node_.OnArbiterReply(Now(), {request.id, reading.ok() ? std::optional(*reading) : std::nullopt});
+      Note(node::Node::Input::kNews);
     });
   });
 }

@@ -14,7 +14,8 @@ constexpr int kMaxHeartbeatRounds = 3;
 
 // Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
 constexpr Duration kInputPerTurn = 2000us;
-constexpr Duration kSpareTimeWithoutRounds = 300us;
+// The loop would rather begin a round so late than wake a worker for the rest of its sending.
+constexpr Duration kLeastSpareTime = 400us;
 constexpr Duration kPingsGather = 500us;
 
 constexpr Duration kHelperPoll = 1ms;
@@ -185,8 +186,7 @@ Instant Gateway::Turn() {
   deadline = std::min(deadline, connections_.Flush(Party::kMate));
   deadline = std::min(deadline, connections_.Flush(Party::kApplication));
   deadline = std::min(deadline, peers_.sender().Flush(now));
-  return std::min(deadline,
-                  pool_.Dispatch(now, node_.pace().gather > 0s ? next_round_at_ : Now() + kSpareTimeWithoutRounds));
+  return std::min(deadline, pool_.Dispatch(now, std::max(next_round_at_, Now() + kLeastSpareTime)));
 }
 
 void Gateway::Note(node::Node::Input input) {

@@ -17,6 +17,8 @@ namespace hitless::host {
 namespace {
 
 constexpr Duration kRealtimeFor = 10s;
+// For a core. Our own workers keep the loop waiting for half of that at most.
+constexpr int kMostWaitPercent = 12;
 constexpr int kRestPercent = 7;
 constexpr Duration kReckonEvery = 2ms;
 constexpr Duration kRestOnCredit = 5ms;  // so a burst, or a takeover, runs at full speed
@@ -61,7 +63,7 @@ void DutyCycle::EndTurn(Instant due, Instant woke, Headroom::Work work) {
   counters_.busy += worked;
   counters_.headroom.OnTurn(now, worked, work);
   NoteDelay(overslept, worked);
-  if (realtime_) WatchRivals(now);
+  if (priority_ > 0) WatchRivals(now);
   if (const Duration rest = common_rest_.RestAt(now); rest > 0s) {
     std::this_thread::sleep_for(rest);
     last_turn_ += rest;
@@ -75,7 +77,7 @@ void DutyCycle::EndTurn(Instant due, Instant woke, Headroom::Work work) {
   if (realtime_) Rest(passed, ran);
 }
 
-// Only another real-time thread can keep this one waiting.
+// In real time, only another real-time thread can keep this one waiting.
 void DutyCycle::WatchRivals(Instant now) {
   if (now < sample_.at + CommonRest::kInterval) return;
   std::array<char, 128> text{};
@@ -84,7 +86,9 @@ void DutyCycle::WatchRivals(Instant now) {
     std::istringstream(text.data()) >> ran_ns >> waited_ns;
   const Sample before = std::exchange(sample_, {now, ran_ns * 1ns, waited_ns * 1ns});
   if (now > before.at + 2 * CommonRest::kInterval) return;
-  common_rest_.Note(now, now - before.at, sample_.ran - before.ran, sample_.waited - before.waited);
+  const Duration passed = now - before.at, waited = sample_.waited - before.waited;
+  if (realtime_) return common_rest_.Note(now, passed, sample_.ran - before.ran, waited);
+  if (waited > passed * kMostWaitPercent / 100) held_up_at_ = now;
 }
 
 void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
@@ -99,7 +103,9 @@ void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
 void DutyCycle::Reschedule(Instant now, Duration held_up) {
   if (held_up >= lease_ / 2) held_up_at_ = now;
   const bool wanted = now - held_up_at_ < kRealtimeFor;
-  if (wanted != realtime_ && SetRealtimePriority(pthread_self(), wanted ? priority_ : 0)) realtime_ = wanted;
+  if (wanted == realtime_ || !SetRealtimePriority(pthread_self(), wanted ? priority_ : 0)) return;
+  realtime_ = wanted;
+  sample_ = {};
 }
 
 // The next reckoning sees this rest, and takes it off the debt.

@@ -10,8 +10,9 @@ namespace hitless::host {
 
 // Keeps busy neighbours from making the loop's thread look dead, and reports its stalls.
 //
-// Once it has been kept off its core for a moment, the thread runs in real time for a while. It does not always,
-// because the scheduler leaves other threads waiting behind a real-time one even when there are idle cores.
+// Once it has been kept off its core for a moment, or for many short ones, the thread runs in real time for a while.
+// It then moves to another core as soon as it loses its own, and lends that to the workers that it waits for. It does
+// not always, because the scheduler leaves other threads waiting behind a real-time one even when there are idle cores.
 //
 // A real-time thread that never sleeps is throttled for 50 ms in every second: the very stall that it was to avoid.
 // So under overload this one rests for 7% of its time, in pieces too short to notice.
@@ -55,7 +56,7 @@ class DutyCycle {
     Instant at = kLongAgo;
     Duration ran{};
     Duration waited{};
-  } sample_;  // the last one in real time
+  } sample_;  // the last one with this policy
   CommonRest common_rest_;
   Counters counters_;
 };

@@ -9,6 +9,8 @@ set(gate_hold _ZN7hitless11replication10OutputGate4HoldERKSt7variantIJNS0_6ToPee
 set(barrier_hold _ZN7hitless11replication7Barrier4HoldERKNS_4sctp8DatagramENSt6chrono10time_pointINS_5ClockENS6_8durationIlSt5ratioILl1ELl1000000000EEEEEE)
 target_compile_definitions(hitless-sim PRIVATE GATE_HOLD="${gate_hold}" BARRIER_HOLD="${barrier_hold}")
 target_link_options(hitless-sim PRIVATE LINKER:--wrap=${gate_hold} LINKER:--wrap=${barrier_hold})
+# And site/work_meter.cc counts the calls to the allocator.
+target_link_options(hitless-sim PRIVATE LINKER:--wrap=_Znwm LINKER:--wrap=_ZdlPvm)
 
 add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage
          --reach "settings: shipped" --reach-in 600)
@@ -119,6 +121,10 @@ add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class 
          --reach "load: packets waited" "fault: crash")
 add_test(NAME sim.rejoins_while_a_storm_fills_the_link COMMAND hitless-sim --stall rejoin-in-a-storm --seeds 3)
 add_test(NAME sim.keeps_calls_and_standby_through_a_large_commit COMMAND hitless-sim --stall large-commit --seeds 8)
+add_test(NAME sim.serves_a_bystander_while_holes_fill COMMAND hitless-sim --stall holes-fill --seeds 3)
+foreach(ends peers-abort application-aborts peers-restart)
+  add_test(NAME sim.keeps_turns_short_when_${ends} COMMAND hitless-sim --stall ${ends} --seeds 2)
+endforeach()
 add_test(NAME sim.keeps_the_promises_with_shards COMMAND hitless-sim --shards --seeds 200 --reach "shards: forked")
 foreach(class rejoin rollback relays surges)
   add_test(NAME sim.${class}_with_shards COMMAND hitless-sim --shards --class ${class} --seeds 40)

@@ -1,21 +1,12 @@
 #include "known_stalls.h"
 
+#include "long_queues.h"
 #include "site/gateway.h"
 
 namespace hitless::sim {
 namespace {
 
 using Variant = KnownStall::Variant;
-
-void SetPeers(Plan& plan, size_t count, PeerProfile profile) {
-  const bool ipv6 = plan.peers.front().addresses.front().family() == Family::kIpv6;
-  plan.peers.clear();
-  for (size_t index = 0; index < count; ++index) {
-    profile.addresses = {Address(ipv6, 0, 1, 10 + index)};
-    profile.port = static_cast<uint16_t>(5000 + index);
-    plan.peers.push_back(profile);
-  }
-}
 
 // RFC 9260, 16.
 PeerProfile FactoryPeer() {
@@ -26,8 +17,6 @@ PeerProfile FactoryPeer() {
           .give_up_after = 6min,
           .resends_as_usrsctp = true};
 }
-
-void Pass(Site& site, Duration duration) { site.run.Until(site.run.now() + duration); }
 
 void CutPrimarysPower(Site& site, Variant /*variant*/) {
   Pass(site, 5s);
@@ -261,6 +250,18 @@ void MutePrimary(Site& site, Variant /*variant*/) {
 
 }  // namespace
 
+void SetPeers(Plan& plan, size_t count, PeerProfile profile) {
+  const bool ipv6 = plan.peers.front().addresses.front().family() == Family::kIpv6;
+  plan.peers.clear();
+  for (size_t index = 0; index < count; ++index) {
+    profile.addresses = {Address(ipv6, 0, 1, 10 + index)};
+    profile.port = static_cast<uint16_t>(5000 + index);
+    plan.peers.push_back(profile);
+  }
+}
+
+void Pass(Site& site, Duration duration) { site.run.Until(site.run.now() + duration); }
+
 // Nothing that the seed draws here should matter, so the site is a plain and sound one.
 Plan KnownStall::DrawPlan(Dice& dice, Variant variant) const {
   Plan plan = Plan::Draw(dice, Class::kSingle);
@@ -284,7 +285,7 @@ Plan KnownStall::DrawPlan(Dice& dice, Variant variant) const {
 }
 
 const std::map<std::string, KnownStall>& KnownStalls() {
-  static const std::map<std::string, KnownStall> stalls{
+  static std::map<std::string, KnownStall> stalls{
       {"factory-timers", {PrepareFactoryTimers, CutPrimarysPower}},
       {"slow-syncs", {PrepareSlowSyncs, CutPowerBehindSlowSyncs}},
       {"both-down", {PrepareBothDown, CrashBoth}},
@@ -299,6 +300,7 @@ const std::map<std::string, KnownStall>& KnownStalls() {
       {"rejoin-in-a-storm", {PrepareStormOnAThinLink, RestartPrimary}},
       {"large-commit", {PrepareLargeCommit, CommitAtOnce}},
   };
+  stalls.merge(LongQueues());
   return stalls;
 }
 

@@ -19,4 +19,7 @@ struct KnownStall {
 
 const std::map<std::string, KnownStall>& KnownStalls();
 
+void SetPeers(Plan& plan, size_t count, PeerProfile profile);
+void Pass(Site& site, Duration duration);
+
 }  // namespace hitless::sim

@@ -42,8 +42,8 @@ with Lab(sys.argv[1], crowds=0, tail='transport = "ip"\n' + limit) as lab:
         status = lab.status()
         say(f"epoch {status.get('epoch')}: {status.get('inbound_bytes', 0) >> 10} KiB are held")
     lab.app.set(read=-1)
-    failed = int(guest.stdout.readline())
-    until(lambda: lab.app.stats()["received"] >= ASSOCIATIONS * EACH, 5)
+    until(lambda: lab.app.stats()["up"] == 0, 40)
     counts = lab.app.stats()
+    failed = ASSOCIATIONS - counts["down0"]  # the graceful ends
     say(f"{failed} of {ASSOCIATIONS} associations failed; {counts['received']} messages, {counts['wrong']} wrong")
     sys.exit(int(failed > 0 or counts["wrong"] > 0 or counts["received"] != ASSOCIATIONS * EACH))

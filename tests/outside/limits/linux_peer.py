@@ -1,4 +1,4 @@
-"""Runs in a guest with Linux's SCTP. It opens associations, sends on each and closes it, and says how many failed.
+"""Runs in a guest with Linux's SCTP. It opens associations, and after a line of input sends on each and closes it.
 
     linux_peer.py ADDRESS ASSOCIATIONS MESSAGES_ON_EACH
 """
@@ -19,7 +19,7 @@ def message(key, protocol):
 
 
 address, count, each = int(ipaddress.ip_address(sys.argv[1])), int(sys.argv[2]), int(sys.argv[3])
-links, sent, failed = [], {}, 0
+links, sent = [], {}
 for _ in range(count):
     links.append(socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP))
     links[-1].setsockopt(socket.IPPROTO_SCTP, 3, 1)  # SCTP_NODELAY
@@ -27,24 +27,21 @@ for _ in range(count):
     links[-1].setblocking(False)
 print("open", flush=True)
 sys.stdin.readline()
-deadline = time.monotonic() + 90
-while links and time.monotonic() < deadline:
+while links:
     time.sleep(0.05)
     for link in list(links):
-        key = address << 16 | link.getsockname()[1]
         try:
+            key = address << 16 | link.getsockname()[1]
             for number in range(sent.get(link, 0), min(sent.get(link, 0) + 20, each)):
                 protocol = ORDERED | number
                 info = struct.pack("HH", 0, 0) + struct.pack("!I", protocol) + bytes(8)
                 link.sendmsg([message(key, protocol)], [(socket.IPPROTO_SCTP, 2, info)])  # SCTP_SNDINFO
                 sent[link] = number + 1
-                if sent[link] == each:
-                    link.shutdown(socket.SHUT_WR)
-            if link.recv(1) == b"":
+            if sent[link] == each:
+                link.shutdown(socket.SHUT_WR)
                 links.remove(link)
         except BlockingIOError:
             pass
         except OSError:
             links.remove(link)
-            failed += 1
-print(failed + len(links), flush=True)
+sys.stdin.readline()

@@ -29,6 +29,7 @@ void PeerAssociation::OnPacket(const IpAddress& from, const Packet& packet) {
   size_t path = 0;
   while (path < paths_.size() && paths_[path].address != from) ++path;
   run_.Require(path < paths_.size(), "a packet came from {}, which the handshake did not list", from.ToString());
+  if (is_silent_) return;
   if (paths_[path].is_out_of_scope) return;  // It seems to come from a stranger.
 
   const Instant sack_was_due = sack_due_;
@@ -128,6 +129,11 @@ void PeerAssociation::SetReading(bool reading) {
   sack_path_ = ActivePath(paths_, profile_);
 }
 
+void PeerAssociation::SetWithholding(bool withholds) {
+  withholds_ = withholds;
+  if (const auto late = std::exchange(withheld_, std::nullopt)) Send(late->path, {late->chunk});
+}
+
 void PeerAssociation::Shutdown() {
   if (open()) state_ = State::kShutdownPending;
 }
@@ -163,6 +169,10 @@ void PeerAssociation::SendData() {
   size_t path = 0;
   size_t size = 0;
   while (auto next = sender_.NextChunk()) {
+    if (withholds_ && next->is_earliest) {
+      withheld_ = next;
+      continue;
+    }
     if (!bundle.empty() && (next->path != path || size + next->chunk.size() > kRoomForChunks)) {
       Send(path, std::exchange(bundle, {}));
       size = 0;
@@ -203,7 +213,7 @@ Instant PeerAssociation::ServiceShutdown() {
 }
 
 void PeerAssociation::Send(size_t path, std::vector<Chunk> chunks) {
-  if (paths_[path].is_out_of_scope) return;
+  if (paths_[path].is_out_of_scope || is_silent_) return;
   transmit_(paths_[path].address, {profile_.port, terms_.gateway_port, terms_.gateway_tag, std::move(chunks)});
 }
 

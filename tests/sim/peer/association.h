@@ -34,6 +34,10 @@ class PeerAssociation {
   void Queue(const Letter& letter) { sender_.Queue(letter); }
   void Queue(uint32_t letter, const Arrival& message) { sender_.Queue(letter, message); }
   void SetReading(bool reading);
+  // Meanwhile the network holds up the first chunk that is not acknowledged, and loses its copies.
+  void SetWithholding(bool withholds);
+  // It hears nothing more, and sends nothing.
+  void FallSilent() { is_silent_ = true; }
   void Shutdown();
   void Abort(bool says_why = false);
 
@@ -79,6 +83,9 @@ class PeerAssociation {
   size_t sack_path_ = 0;
   Instant shutdown_due_ = kNever;
   size_t shutdowns_sent_ = 0;
+  bool withholds_ = false;
+  std::optional<PeerSender::Outgoing> withheld_;
+  bool is_silent_ = false;
 };
 
 }  // namespace hitless::sim

@@ -128,7 +128,7 @@ std::optional<PeerSender::Outgoing> PeerSender::NextChunk() {
   fragment.sent = run_.now();
   fragment.in_flight = true;
   ++fragment.transmissions;
-  return Outgoing{fragment.chunk, fragment.path};
+  return Outgoing{fragment.chunk, fragment.path, next == 0};
 }
 
 Instant PeerSender::deadline() const {

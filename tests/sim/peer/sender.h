@@ -19,6 +19,7 @@ class PeerSender {
   struct Outgoing {
     Chunk chunk;
     size_t path = 0;
+    bool is_earliest = false;  // of those that are not acknowledged
   };
 
   PeerSender(Run& run, Witness& witness, const PeerProfile& profile, std::vector<PeerPath>& paths, PeerTsn first,

@@ -29,6 +29,7 @@ class Application final : public Program, private Random {
   void Write(size_t messages);
   void WriteToAll();
   void CloseOne(bool abort);
+  void AbortAllBut(uint16_t peer_port);
 
   void SetReading(bool reading);
   void Kill(bool with_machine);

@@ -84,12 +84,18 @@ void Gateway::ReportCounters() const {
   mailbox::Counters::Each(counters.mailbox, report);
 }
 
+void Gateway::BeginStep() {
+  PlantDefect(machine_.around.defect, *this);
+  meter_.Begin(*node_);
+}
+
 Instant Gateway::Turn() {
   if (node_->may_exit()) return kNever;
   run_.Require(run_.now() - 30min < asked_to_stop_at_, "a node that was asked to stop never does");
   if (machine_.processor.is_modelled()) ReportLoad();
   if (outruns_wal_) SetOutrunsWal(status().wal_given_up);
   const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks(), ChargeProcessor()});
+  ChargeTurn();
   if (std::exchange(changed_role_, false)) machine_.around.copies.Look(machine_);
   if (role() == node::Role::kPrimary) WatchLineage();
   if (machine_.config.pair.has_spares()) KeepTenure();
@@ -126,6 +132,23 @@ Instant Gateway::ChargeProcessor() {
   machine_.processor.Charge(run_.now(), node_->counters(), charged_);
   const Instant free_at = machine_.processor.free_at();
   return free_at > run_.now() ? machine_.clock.Local(free_at + 1us) : kNever;
+}
+
+void Gateway::ChargeTurn() {
+  const auto [work, repeatable] = meter_.End(*node_);
+  if (work > 2ms) run_.Count("load: a turn took over 2 ms");
+  run_.Require(work <= WorkMeter::kBudget, "a turn of {} outlasts its budget: it takes {:.1f} ms", name_,
+               Milliseconds(work));
+  const Duration length = machine_.processor.slowdown * repeatable;
+  if (length < 1ms) return;
+  HoldUpLoop();
+  run_.After(length, [this] { ReleaseLoop(); });
+}
+
+// The host has a thread for this.
+void Gateway::Dispose(std::shared_ptr<void> garbage) {
+  const WorkMeter::Exemption exemption;
+  garbage.reset();
 }
 
 void Gateway::KeepTenure() {
@@ -180,6 +203,7 @@ void Gateway::OnResumed() {
 
 template <typename Function>
 void Gateway::Do(Effect effect, Function function) {
+  const WorkMeter::Exemption exemption;
   if (!holding_ && trap_ && (trap_->effect == effect || trap_->effect == Effect::kAny)) holding_ = --trap_->count == 0;
   if (holding_) {
     held_.push_back(std::move(function));
@@ -363,6 +387,7 @@ void Gateway::Close(ConnectionId connection) {
 }
 
 void Gateway::Write(Severity, std::string_view event, std::string_view message) {
+  const WorkMeter::Exemption exemption;
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");

@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "site/machine.h"
 #include "site/spool_thread.h"
+#include "site/work_meter.h"
 #include "world/link.h"
 #include "world/program.h"
 #include "world/stream.h"
@@ -49,6 +50,7 @@ class Gateway final : public Program, private node::Environment {
   node::Role role() const { return node_->role(); }
   node::Status status() const { return node_->status(); }
   std::vector<const node::Replica*> copies() const { return node_->copies(); }
+  const sctp::Store& store() const { return node_->store(); }
   const SpoolThread& spool_thread() const { return spool_thread_; }
   // Adds the node's own counters to the run's coverage.
   void ReportCounters() const;
@@ -61,7 +63,7 @@ class Gateway final : public Program, private node::Environment {
   };
 
   Instant Turn() override;
-  void BeginStep() override { PlantDefect(machine_.around.defect, *this); }
+  void BeginStep() override;
   bool Wants(Source source) const override;
   void OnResumed() override;
   node::Config DrawShards(node::Config config);
@@ -69,6 +71,7 @@ class Gateway final : public Program, private node::Environment {
   void SetOutrunsWal(bool outruns);
   void ReportLoad();
   Instant ChargeProcessor();
+  void ChargeTurn();
   void WatchLineage();
   void NoteRelay(const sctp::Datagram& datagram, bool outbound);
   void KeepTenure();
@@ -106,7 +109,7 @@ class Gateway final : public Program, private node::Environment {
   void NoteRevealed(const pair::Revealed& note) override;
   void OrderSpool(spool::Order order) override;
   void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override;
-  void Dispose(std::shared_ptr<void>) override {}
+  void Dispose(std::shared_ptr<void> garbage) override;
 
   Machine& machine_;
   Fabric& fabric_;
@@ -128,6 +131,7 @@ class Gateway final : public Program, private node::Environment {
   std::map<ConnectionId, LinkEnd> links_;
   Instant requests_read_at_ = kLongAgo;
   uint64_t charged_ = 0;
+  WorkMeter meter_;
   Instant answered_promptly_at_ = run_.now();
   Instant disk_found_full_at_ = kLongAgo;  // by the latest trial
   std::set<ConnectionId> closed_;          // by the node, which must hear no more of them

@@ -13,6 +13,8 @@ class Processor {
  public:
   Duration per_packet{};  // that is read or sent
   bool starved = false;
+  // If set, each turn also holds up the loop, for so many times what the WorkMeter makes of it.
+  int slowdown = 0;
 
   bool is_modelled() const { return per_packet > 0s; }
   pair::Processor state() const { return starved ? pair::Processor::kStarved : pair::Processor::kFree; }

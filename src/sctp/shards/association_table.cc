@@ -23,6 +23,16 @@ AbortCause CauseOf(const Ending& ending) {
   return {static_cast<uint16_t>(ending.peers_cause->code), {kept.begin(), kept.end()}};
 }
 
+// Not before the fork, since an association that a send names may open meanwhile.
+void AddKeys(Sends& sends, const TcbTable& table) {
+  const std::span<const AssociationId> ids = sends.ids;
+  for (size_t first = 0; first < ids.size(); first += ShardKeys::kPlaces) {
+    ShardKeys& keys = sends.keys.emplace_back();
+    const size_t count = std::min(ShardKeys::kPlaces, ids.size() - first);
+    for (size_t place = 0; place < count; ++place) keys.Put(place, table.ShardKeyOf(ids[first + place]));
+  }
+}
+
 // For the log. The information is the peer's own bytes, and stays out of it.
 std::string Explain(const Ending& ending) {
   if (!ending.peers_cause) return std::string(ending.why);
@@ -217,7 +227,10 @@ void AssociationTable::Settle() {
 
 void AssociationTable::RunForked(std::optional<Duration> linger) {
   size_t work = has_dealt_packets() ? packets_.count : 0;
-  for (const auto& sends : dealt_.sends) work += sends->ids.size();
+  for (const auto& sends : dealt_.sends) {
+    work += sends->ids.size();
+    AddKeys(*sends, store_.table());
+  }
   for (const auto& shard : shards_) {
     work += shard->CountWork(linger, kWorthThreads / 2);
     shard->Fork();

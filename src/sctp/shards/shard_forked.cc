@@ -13,7 +13,7 @@ size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
 // The sends go first. They have been accepted, and a packet may end their association.
 void Shard::Work(std::span<const std::unique_ptr<Sends>> sends, const DealtPackets& packets,
                  std::optional<Duration> linger) {
-  for (const auto& each : sends) PrefetchAll(each->ids);
+  for (const auto& each : sends) PrefetchMembers(&each->application, &each->keys + 1);
   OpenWindows(output_.DoDeferred());
   for (const auto& each : sends) ListOwn(*each);
   TakeOwnSends();
@@ -52,13 +52,12 @@ void Shard::OpenWindows(std::span<const WindowRefund> refunds) {
 
 // A send to no association falls to some one shard, which returns it.
 void Shard::ListOwn(const Sends& sends) {
-  constexpr size_t kAtOnce = 64;  // A branch for each would be mispredicted for each of ours.
-  const TcbTable& table = context_.store.table();
-  for (size_t first = 0; first < sends.ids.size(); first += kAtOnce) {
-    uint64_t ours = 0;
-    for (size_t index = std::min(first + kAtOnce, sends.ids.size()); index-- > first;)
-      ours = 2 * ours + (table.ShardOf(sends.ids[index], shards_) == index_);
-    for (; ours != 0; ours &= ours - 1) own_sends_.push_back({&sends, first + std::countr_zero(ours)});
+  for (size_t block = 0; block < sends.keys.size(); ++block) {
+    SortedPackets::ForEach(sends.keys[block].OfShard(index_, shards_), [&](size_t place) {
+      const Outgoing& outgoing =
+          own_sends_.emplace_back(DealtSend{&sends, block * ShardKeys::kPlaces + place}).outgoing();
+      PrefetchMembers(&outgoing, &outgoing + 1);
+    });
   }
 }
 
@@ -73,7 +72,6 @@ void Shard::TakeOwnSends() {
         Take(own_sends_[index]);
         return true;
       },
-      [&](size_t index) { PrefetchMembers(&outgoing(index), &outgoing(index) + 1); },
       [&](size_t index) {
         ExpectLookup(outgoing(index).association);
         const ByteView start = outgoing(index).payload.first(std::min(outgoing(index).payload.size(), kKiB));

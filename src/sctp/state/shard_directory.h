@@ -15,10 +15,10 @@ class ShardDirectory {
  public:
   // It is exact for an association that exists, and any shard for one that does not.
   // It is empty if another association has the same slot, and then stays so until both have ended.
-  std::optional<size_t> ShardOf(AssociationId id, size_t shards) const {
+  std::optional<ShardKey> KeyOf(AssociationId id) const {
     const uint8_t slot = slots_[PlaceOf(id)];
     if (slot == kShared) return std::nullopt;
-    return ShardKey{static_cast<uint8_t>(slot == kFree ? 0 : slot - 1)}.ShardAmong(shards);
+    return ShardKey{static_cast<uint8_t>(slot == kFree ? 0 : slot - 1)};
   }
 
   void Add(AssociationId id, ShardKey key) {

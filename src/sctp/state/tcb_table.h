@@ -44,11 +44,12 @@ class TcbTable {
   // Whether an association has this tag and port of ours, whatever its peer's port is.
   bool HasOwnHalfOf(const Identity& identity) const { return by_key_.Find(OwnHalf(identity.key())) != nullptr; }
   // It is any shard for an association that does not exist.
-  size_t ShardOf(AssociationId id, size_t shards) const {
-    if (const std::optional<size_t> shard = directory_.ShardOf(id, shards)) return *shard;
+  ShardKey ShardKeyOf(AssociationId id) const {
+    if (const std::optional<ShardKey> key = directory_.KeyOf(id)) return *key;
     const Tcb* const tcb = Find(id);
-    return tcb ? ShardOfTag(tcb->identity.local_tag, shards) : 0;
+    return tcb ? ShardKey::Of(tcb->identity.local_tag) : ShardKey{};
   }
+  size_t ShardOf(AssociationId id, size_t shards) const { return ShardKeyOf(id).ShardAmong(shards); }
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include "sctp/types/shard_key.h"
 #include "sctp/types/user.h"
 
 namespace hitless::sctp {
@@ -17,7 +20,7 @@ struct Outgoing {
   }
 };
 
-// Sends that the user has accepted together, each of 1 byte to kMaxMessageSize. Each shard reads all `ids`, and
+// Sends that the user has accepted together, each of 1 byte to kMaxMessageSize. Each shard reads all `keys`, and
 // makes its own sends.
 class Sends {
  public:
@@ -33,7 +36,8 @@ class Sends {
 
   std::string application;
   std::span<const Outgoing> all;
-  std::span<const AssociationId> ids;  // of each of them
+  std::span<const AssociationId> ids;      // of each of them
+  absl::InlinedVector<ShardKeys, 2> keys;  // of each too, once they are about to be forked
 };
 
 }  // namespace hitless::sctp

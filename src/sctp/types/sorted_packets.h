@@ -15,8 +15,8 @@ namespace hitless::sctp {
 class SortedPackets {
  public:
   // Some of the packets, with a bit for each.
-  using Set = uint64_t;
-  static constexpr size_t kMostPackets = 64;
+  using Set = ShardKeys::Set;
+  static constexpr size_t kMostPackets = ShardKeys::kPlaces;
 
   explicit SortedPackets(size_t room) : room_(room), bytes_(std::make_unique_for_overwrite<uint8_t[]>(room)) {}
   // Copies up to kMostPackets, and verifies their checksums.
@@ -33,9 +33,9 @@ class SortedPackets {
   void Add(const Datagram& datagram, Arrival arrival);
   void SetArrival(size_t index, Arrival arrival) { arrivals_[index] = arrival; }
   // No shard will have it.
-  void Drop(size_t index) { keys_[index] = kDropped; }
+  void Drop(size_t index) { keys_.Clear(index); }
 
-  Set OfShard(size_t shard, size_t shards) const;
+  Set OfShard(size_t shard, size_t shards) const { return keys_.OfShard(shard, shards); }
   // Those that are not plain DATA and SACKs, and so may concern more than SCTP.
   Set unusual() const { return unusual_; }
   std::span<const Datagram> datagrams() const { return datagrams_; }
@@ -56,9 +56,7 @@ class SortedPackets {
   }
 
  private:
-  static constexpr ShardKey kDropped{ShardKey::kValues};
-
-  alignas(kCacheLine) std::array<ShardKey, kMostPackets> keys_{};
+  alignas(kCacheLine) ShardKeys keys_;
   std::array<Arrival, kMostPackets> arrivals_{};
   const size_t room_;
   size_t used_ = 0;

@@ -1,11 +1,12 @@
 #include "mailbox/checkpoints.h"
 
 #include "base/codec.h"
+#include "sctp/containers/prefetch.h"
 
 namespace hitless::mailbox {
 namespace {
 
-constexpr size_t kLookedAhead = 12;  // A core has about so many misses under way.
+constexpr size_t kHeaderSize = sizeof(AssociationId) + sizeof(uint32_t);  // of an encoded AssociationCheckpoint
 
 // By words, which the compiler does not find by itself.
 void SwapBytes(std::span<uint8_t> one, uint8_t* other) {
@@ -43,11 +44,10 @@ void Checkpoints::Resize(const AssociationCheckpoint& checkpoint) {
 
 std::shared_ptr<const ByteBuffer> Checkpoints::Replace(std::span<const AssociationCheckpoint> checkpoints) {
   if (checkpoints.empty()) return nullptr;
-  ByteBuffer& encoded = *unsettled_.emplace_back(std::make_shared<ByteBuffer>());
   size_t size = 0;
   for (const AssociationCheckpoint& each : checkpoints) size += EncodedSize(each);
-  encoded.reserve(size);
-  for (const AssociationCheckpoint& each : checkpoints) Encoder{encoded}(each);
+  uint8_t* to = Extend(*unsettled_.emplace_back(std::make_shared<ByteBuffer>()), size);
+  for (const AssociationCheckpoint& each : checkpoints) EncodeAt(std::exchange(to, to + EncodedSize(each)), each);
   return unsettled_.back();
 }
 
@@ -58,28 +58,42 @@ void Checkpoints::Settle() {
 
 // Afterwards `encoded` has what they replaced. That is in the same places, as long as no size changes.
 void Checkpoints::Exchange(ByteBuffer& encoded) {
-  std::optional<ByteBuffer> replaced;
-  Decoder ahead(encoded);
-  const auto expect_next = [&] {
-    AssociationCheckpoint next;
-    ahead(next);
-    if (ahead.ok()) PrefetchForWriting(Find(next.association));
-  };
-  for (size_t count = 0; count < kLookedAhead; ++count) expect_next();
-  for (Decoder decoder(encoded); !decoder.rest().empty(); expect_next()) {
-    const ByteView exchanged = ByteView(encoded).first(encoded.size() - decoder.rest().size());
-    AssociationCheckpoint each;
-    decoder(each);
-    Value* const value = Find(each.association);
-    if (!replaced && value && value->size() == each.bytes.size()) {
-      SwapBytes(*value, encoded.data() + (each.bytes.data() - exchanged.data()));
-      continue;
-    }
-    if (!replaced) Append(replaced.emplace(), exchanged);
-    Encoder{*replaced}(AssociationCheckpoint{each.association, Of(each.association)});
-    Overwrite(each);
+  Decoder rest{ByteView(encoded).subspan(ExchangeInPlace(encoded))};
+  if (rest.rest().empty()) return;
+  ByteBuffer replaced(ByteView(encoded).first(encoded.size() - rest.rest().size()));
+  for (AssociationCheckpoint each; !rest.rest().empty(); Overwrite(each)) {
+    rest(each);
+    Encoder{replaced}(AssociationCheckpoint{each.association, Of(each.association)});
   }
-  if (replaced) encoded = *std::move(replaced);
+  encoded = std::move(replaced);
+}
+
+// Each value is cold, and so is the entry of its group. So a few dozen are looked up before any is exchanged.
+size_t Checkpoints::ExchangeInPlace(std::span<uint8_t> encoded) {
+  struct Place {
+    AssociationId id;
+    std::span<uint8_t> bytes;
+    Value* value;
+  };
+  std::array<Place, sctp::kLookAhead> places;  // NOLINT(*-member-init)
+  uint8_t* const end = encoded.data() + encoded.size();
+  for (uint8_t* at = encoded.data(); at != end;) {
+    size_t count = 0;
+    for (; count < places.size() && at != end; ++count) {
+      uint32_t size = 0;
+      std::memcpy(&places[count].id, at, sizeof(AssociationId));
+      std::memcpy(&size, at + sizeof(AssociationId), sizeof size);
+      places[count].bytes = {at + kHeaderSize, size};
+      at += kHeaderSize + size;
+      groups_.Prefetch(GroupOf(places[count].id));
+    }
+    for (Place& place : std::span(places).first(count)) PrefetchForWriting(place.value = Find(place.id));
+    for (const auto& [id, bytes, value] : std::span(places).first(count)) {
+      if (!value || value->size() != bytes.size()) return bytes.data() - kHeaderSize - encoded.data();
+      SwapBytes(*value, bytes.data());
+    }
+  }
+  return encoded.size();
 }
 
 void Checkpoints::Undo(ByteView replaced) {

@@ -48,6 +48,8 @@ class Checkpoints {
   }
   void Overwrite(const AssociationCheckpoint& checkpoint);
   void Exchange(ByteBuffer& encoded);
+  // Returns how many bytes it has done, before the first checkpoint that is new or changes its size.
+  size_t ExchangeInPlace(std::span<uint8_t> encoded);
   void Resize(const AssociationCheckpoint& checkpoint);
 
   sctp::IdMap<Group> groups_;

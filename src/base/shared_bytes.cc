@@ -70,10 +70,8 @@ uint8_t* SharedBytes::AddPiece(size_t size) {
     piece.bytes = own;
     return own.data();
   }
-  if (size > room_.size()) {
-    room_ = Borrow(kSharedBlockSize, block_);
-    ClaimLines(0, kClaimedAhead);
-  }
+  if (size > room_.size()) room_ = Borrow(kSharedBlockSize, block_);
+  ClaimLines(0, kClaimedAhead);  // What an earlier piece has claimed may have left the cache.
   piece = {block_, room_.first(size)};
   return TakeRoom(size);
 }

@@ -110,7 +110,11 @@ bool Deliveries::EachStretch(DeliveryNumber after, DeliveryNumber through, auto&
     const Stretch stretch = wanted(delivery) ? Stretch::Of(number, delivery) : Stretch{.first = number, .count = 1};
     if (!visit(stretch, stretch.marks)) return false;
   }
-  for (auto stretch = StretchFrom(after.next()); stretch != queue_.end() && stretch->first <= through; ++stretch) {
+  // The shards have written each run on other cores.
+  constexpr ptrdiff_t kAhead = 4;
+  auto stretch = StretchFrom(after.next());
+  for (auto ahead = stretch; stretch != queue_.end() && stretch->first <= through; ++stretch) {
+    for (; ahead != queue_.end() && ahead - stretch < kAhead && ahead->first <= through; ++ahead) ahead->Prefetch();
     if (!visit(*stretch, stretch->marks & stretch->MarksThrough(through) & ~stretch->MarksThrough(after))) return false;
   }
   return true;

@@ -1,5 +1,6 @@
 #include "mailbox/run.h"
 
+#include "base/byte_marks.h"
 #include "mailbox/protocol.h"
 
 namespace hitless::mailbox {
@@ -30,6 +31,7 @@ void Run::Put(size_t place, Delivery&& delivery) {
     delivery.Visit([&](const auto& content) { frame_sizes_[place] = FrameSizeOf(content); });
   }
   deliveries_[place] = std::move(delivery);
+  PrefetchForWriting(&deliveries_[std::min(place + 2, places() - 1)]);
 }
 
 uint32_t Run::FrameSizeOfReturned(size_t place) const { return FrameSizeOf(SendFailed{}) + (*queue_)[place].size(); }
@@ -42,9 +44,7 @@ Marks Run::MessagesOf(Share share, size_t first, size_t count) {
       if (const Received* const message = deliveries_[place].received()) seat_of_[place] = SeatOf(*message, seats_);
     }
   }
-  Marks marks = 0;
-  for (size_t index = 0; index < count; ++index) marks |= Marks{seat_of_[first + index] == share.seat} << index;
-  return marks & ~(notices_ >> first);
+  return (MarksOfRange(seat_of_, share.seat, 1) & ~notices_) >> first & MarksBelow(count);
 }
 
 Stretch Stretch::Of(DeliveryNumber number, Delivery delivery) {

@@ -49,6 +49,13 @@ class Run {
   Marks NoticesFrom(size_t place) const { return queue_ ? ~Marks{0} : notices_ >> place; }
   // The messages of a worker's share, among the `count` places from `first` on, which has the lowest bit.
   Marks MessagesOf(Share share, size_t first, size_t count);
+  // Asks the cache for what those three will read about that place.
+  void Prefetch(size_t place) const {
+    PrefetchLine(this);
+    PrefetchLine(&seat_of_.front());
+    PrefetchLine(&seat_of_.back());
+    PrefetchLine(&frame_sizes_[place % kMostPlaces]);
+  }
 
   Maker maker;
 
@@ -71,6 +78,9 @@ struct Stretch {
   DeliveryNumber last() const { return first + (count - 1); }
   size_t size() const { return std::popcount(marks); }
   const Delivery& operator[](size_t index) const { return (*run)[place + index]; }
+  void Prefetch() const {
+    if (run) run->Prefetch(place);
+  }
   Marks notices() const { return marks & run->NoticesFrom(place); }
   Marks MarksThrough(DeliveryNumber number) const { return number < first ? 0 : MarksBelow(number - first + 1); }
   Stretch Only(Marks some) const { return {run, first, marks & some, place, count}; }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "sctp/containers/pipeline.h"
 #include "sctp/state/store.h"
 
 namespace hitless::node {
@@ -27,13 +28,21 @@ class QueueAges {
       absl::erase_if(queues_, [&](const auto& queue) { return queue.second.seen_in_pass + kPassesKept < pass_; });
     }
     const size_t end = std::min(associations.size(), next_place_ + kPerStep);
-    for (size_t place = next_place_; place < end; ++place) {
-      const sctp::Tcb& tcb = associations.At(place);
-      PrefetchMembers(&tcb.inbound, &tcb + 1);
-    }
-    for (; next_place_ < end; ++next_place_) {
-      for (const Way way : {Way::kOutbound, Way::kInbound}) Note(now, associations.At(next_place_), way);
-    }
+    const auto at = [&](size_t index) -> const sctp::Tcb& { return associations.At(next_place_ + index); };
+    sctp::Pipeline(
+        end - next_place_,
+        [&](size_t index) {
+          for (const Way way : kWays) Note(now, at(index), way);
+          return true;
+        },
+        [&](size_t index) { Prefetch(at(index)); }, kNoHint, kNoHint,
+        [&](size_t index) {
+          for (const Way way : kWays) {
+            if (const auto [head, end] = Span(at(index), way); head != end) queues_.prefetch({at(index).id, way});
+          }
+        },
+        kNoHint);
+    next_place_ = end;
   }
 
   Duration Of(Instant now, const sctp::Tcb& tcb, Way way) const {
@@ -49,6 +58,9 @@ class QueueAges {
   static constexpr uint64_t kPassesKept = 4;
   static constexpr int kAgePerGap = 16;  // The notes of an old queue lie further apart, so that there are few.
 
+  static constexpr std::array kWays{Way::kOutbound, Way::kInbound};
+  static constexpr auto kNoHint = [](size_t) {};  // A note takes less time than a miss does.
+
   struct End {
     uint64_t next = 0;
     Instant at;
@@ -58,6 +70,11 @@ class QueueAges {
     uint64_t seen_in_pass = 0;
   };
 
+  static void Prefetch(const sctp::Tcb& tcb) {
+    PrefetchLine(&tcb.id);
+    sctp::PrefetchMembers(&tcb.unread, &tcb.outbound.position().next_ssn);
+    PrefetchLine(&tcb.inbound);
+  }
   // The head and the end. An unread message is taken to have had one TSN, so large ones seem younger than they are.
   static std::pair<uint64_t, uint64_t> Span(const sctp::Tcb& tcb, Way way) {
     const sctp::OutboundPosition& sent = tcb.outbound.position();

@@ -50,6 +50,8 @@ class LookAhead {
 template <typename T>
 void PushForOtherThread(std::vector<T>& list, std::type_identity_t<T> element) {
   constexpr size_t kAhead = 16 * kCacheLine;
+  if (list.empty() && list.capacity() > 0)
+    ClaimMembers(list.data(), list.data() + std::min(list.capacity(), kAhead / sizeof(T)));
   list.push_back(std::move(element));
   const auto end = reinterpret_cast<uintptr_t>(list.data() + list.size());
   for (size_t at = 0; at < sizeof(T); at += kCacheLine) PrefetchForWriting(reinterpret_cast<void*>(end + kAhead + at));

@@ -62,17 +62,14 @@ struct Tcb : Control {
 
   // These ask the cache for what it takes to refund a message, size a window, queue a send, apply any fact
   // and take a packet.
-  void PrefetchForRefund() const {
-    PrefetchLine(&account);
-    PrefetchForWriting(&unread);
-  }
+  void PrefetchForRefund() const { ClaimMembers(&account, &outbound); }
   void PrefetchForWindow() const {
     PrefetchMembers(&group, &group.send_buffer);
-    PrefetchLine(&account);
-    PrefetchMembers(&unread, held.end_of_sums());
+    PrefetchMembers(&account, &outbound);
+    PrefetchMembers(&inbound, held.end_of_sums());
   }
   void PrefetchForSend() const {
-    ClaimMembers(&state, &unread);
+    ClaimMembers(&state, &inbound);
     PrefetchLine(&held);  // for a snapshot
   }
   void PrefetchForFact() const { ClaimMembers(&state, held.end_of_sums()); }
@@ -86,8 +83,8 @@ struct Tcb : Control {
   uint8_t buffer_bits = std::bit_width(group.send_buffer);
   bool has_long_send_queue = false;  // Its size needs more bits than that.
   PerCopy<uint64_t> touched_at;      // see TcbTable::Touch
-  SendQueue outbound;
   Unread unread;
+  SendQueue outbound;
   InboundPosition inbound;
   ReassemblyQueue held;
 };

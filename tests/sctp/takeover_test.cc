@@ -232,15 +232,6 @@ TEST_F(Takeover, LateSackDoesNotRestartThePeersTimerIfAddressesMove) {
   EXPECT_EQ(peer.Take(kSack), Lines{"SACK 1"});
 }
 
-TEST_F(Takeover, ShardsSendTheSacksThatMayBeOwedAtOnce) {
-  for (peer.port = 1; peer.port <= 2000; ++peer.port) Connect();
-  const uint64_t doubtful_after = gateway.store().table().touch_count();
-  for (size_t index = 0; index < 1000; ++index) gateway.Send(inbox().ups[index].id, Text("x"));
-  gateway.Flush();
-  TakeOver({.addresses_move = true, .doubtful_after = doubtful_after});
-  EXPECT_EQ(gateway.counters.associations_resumed, Gateway::DefaultShards() > 1 ? 1000u : 128u);
-}
-
 TEST_F(Takeover, SendThatNeverLeftGoesBeforeAllAssociationsWithLaterTraffic) {
   peer.port = 1;
   Connect();

@@ -6,9 +6,6 @@ namespace {
 constexpr size_t kBusyAssociations = 4096;
 constexpr size_t kMostListed = 32768;  // To sort them takes 2 ms.
 constexpr size_t kDoubtfulPerStep = 256;
-// The peers of the doubtful ones may be owed a SACK, which starts their timers again. Whatever they have lost in the
-// silence then waits for a whole timeout. So shards that work side by side send as many as one turn allows.
-constexpr size_t kDoubtfulPerShard = 512;
 constexpr size_t kBusyPerStep = 128;
 constexpr size_t kQuietPerStep = 64;
 constexpr Duration kStep = 1ms;
@@ -50,10 +47,7 @@ Instant TakeoverSweep::Step() {
   const size_t busy = yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep;
   const size_t quiet = yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep;
   const size_t busy_end = std::min(std::max(doubts_all ? 0 : doubtful_, kBusyAssociations), listed_->size());
-  if (hurries && !doubts_all && visited_ < doubtful_ && association_table_.deals()) {
-    VisitListed(kDoubtfulPerShard * association_table_.shards().size(), doubtful_,
-                Association::Wakening::kSweptAsBusy);
-  } else if (visited_ < busy_end) {
+  if (visited_ < busy_end) {
     VisitListed(steps * busy, busy_end, Association::Wakening::kSweptAsBusy);
   } else if (visited_ < listed_->size()) {
     VisitListed(steps * quiet, listed_->size(), Association::Wakening::kSweptAsQuiet);

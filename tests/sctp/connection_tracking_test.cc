@@ -145,6 +145,17 @@ TEST_F(Announcements, WaitForABacklogButNotForLong) {
   EXPECT_TRUE(HasAnnounced(*silent));
 }
 
+// Only a heavy load forks the shards.
+TEST_F(Announcements, OfABusyNodeWaitIfMuchDataComesInWithoutThem) {
+  for (ScriptedPeer& each : crowd) {
+    if (&each != silent) each.Post(each.Data(1, "let in"));
+  }
+  Run(0ms, 190ms);
+  EXPECT_EQ(HasAnnounced(*silent), Gateway::DefaultShards() == 1);
+  Run(0ms, 15ms);
+  EXPECT_TRUE(HasAnnounced(*silent));
+}
+
 // Fails with: the tracker has kept the predecessor's tag
 TEST_F(ConnectionTracking, KnownBugSecondPathWorksAfterAPredecessorOfOneRoundTrip) {
   Reopen(/*round_trips=*/1);

@@ -5,6 +5,7 @@
 #include "sctp/context/ending.h"
 #include "sctp/context/referrals.h"
 #include "sctp/context/shut_windows.h"
+#include "sctp/context/unannounced_data.h"
 #include "sctp/context/unread_limits.h"
 #include "sctp/context/work.h"
 #include "sctp/state/store.h"
@@ -69,6 +70,7 @@ struct Context {
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   ShutWindows shut_windows;
   UnreadLimits unread_limits;
+  UnannouncedData unannounced;
 
   bool is_forked() const { return part != nullptr; }
   // The only way to change what is common.

@@ -30,21 +30,34 @@ bool Heartbeats::HasMovedUnannounced(const Path& path) const {
          tcb_.id < context_.common.first_id_since_move;
 }
 
-// Over UDP the tracking sees no association. And DATA that has come in at the new place shows that nothing is dropped.
-bool Heartbeats::MayBeShutOut(const Path& path) const {
+// DATA that has come in at the new place shows that nothing is dropped.
+bool Heartbeats::IsLetIn(const Path& path) const {
   using enum Path::Entrance;
-  return tcb_.identity.transport == Transport::kIp &&
-         path.let_in_by != (context_.common.mate_serves_since == kNever ? kThisMachine : kMate);
+  return path.let_in_by == (context_.common.mate_serves_since == kNever ? kThisMachine : kMate);
+}
+
+// Over UDP the tracking sees no association.
+bool Heartbeats::MayBeShutOut(const Path& path) const {
+  return tcb_.identity.transport == Transport::kIp && !IsLetIn(path);
 }
 
 // They and their answers would be a third of the packets of a takeover. So a crowd takes turns where nothing hangs on
-// them, and otherwise a node that is behind first lets the peers' DATA show that. See journal/fewer-packets.md.
+// them. Otherwise a node first lets the peers' DATA show that, if it is behind, or is busy and sees no sign of a
+// firewall. See journal/fewer-packets.md and journal/takeover-at-the-peak.md.
 Instant Heartbeats::AnnouncementAt(const Path& path) const {
   constexpr uint64_t kInOneTurn = 128;
   constexpr Duration kBetweenTurns = 25ms;
   constexpr Duration kLongestForBacklog = 200ms;
+  constexpr size_t kSentInMillisecond = 512;
+  constexpr Duration kLongestForSign = 40ms;  // well before any peer's first timeout
   const Instant moved_at = context_.common.mates_address_moved_at;
-  if (MayBeShutOut(path)) return context_.common.lateness.is_behind() ? moved_at + kLongestForBacklog : moved_at;
+  if (MayBeShutOut(path)) {
+    if (context_.common.lateness.is_behind() || context_.unannounced.IsCommonSince(moved_at))
+      return moved_at + kLongestForBacklog;
+    // The sign takes a moment to show. That is worth about as long as it would take to send them all.
+    const Duration for_sign = static_cast<int>(context_.store.table().size() / kSentInMillisecond) * 1ms;
+    return context_.is_forked() ? moved_at + std::min(for_sign, kLongestForSign) : moved_at;
+  }
   return moved_at + static_cast<int>(tcb_.id.value % context_.store.table().size() / kInOneTurn) * kBetweenTurns;
 }
 
@@ -112,6 +125,8 @@ void Heartbeats::ExpireTimers() {
 
 void Heartbeats::Flush(Bundler& bundler) {
   for (Path& path : paths_.all()) {
+    if (context_.is_forked() && tcb_.identity.transport == Transport::kIp && HasMovedUnannounced(path) && IsLetIn(path))
+      context_.unannounced.Note(context_.common.mates_address_moved_at, tcb_.id);
     if (IsDue(path)) Send(bundler, path);
   }
 }

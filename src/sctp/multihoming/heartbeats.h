@@ -35,6 +35,7 @@ class Heartbeats {
   bool MayProbe(const Path& path) const;
   bool IsInDoubt(const Path& path) const;
   bool HasMovedUnannounced(const Path& path) const;
+  bool IsLetIn(const Path& path) const;
   bool MayBeShutOut(const Path& path) const;
   Instant AnnouncementAt(const Path& path) const;
   bool IsAnnouncementDue(const Path& path) const;

@@ -232,6 +232,21 @@ TEST_F(Takeover, LateSackDoesNotRestartThePeersTimerIfAddressesMove) {
   EXPECT_EQ(peer.Take(kSack), Lines{"SACK 1"});
 }
 
+TEST_F(Takeover, SackIsNotRepeatedOnceThePeerWouldDiscardAnyOfThePredecessors) {
+  Connect();
+  peer.Send(peer.Data(1, "x"));
+  const auto late_sacks_after = [&](uint32_t tsn) {
+    TakeOver({.addresses_move = true});
+    peer.Send(peer.Data(tsn, "x"));
+    gateway.Advance(500ms);
+    peer.Take();
+    gateway.Advance(1s);
+    return peer.Take(kSack);
+  };
+  EXPECT_EQ(late_sacks_after(1), Lines{"SACK 1"});
+  EXPECT_EQ(late_sacks_after(2), Lines{});
+}
+
 TEST_F(Takeover, SendThatNeverLeftGoesBeforeAllAssociationsWithLaterTraffic) {
   peer.port = 1;
   Connect();

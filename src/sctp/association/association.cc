@@ -31,6 +31,7 @@ void Association::Resume(Wakening wakening) {
   const bool is_quiet = in_backlog ? sender_.outstanding().size() == 0 : wakening == Wakening::kSweptAsQuiet;
   repeats_left_ = is_quiet ? 2 : 3;
   repeat_at_ = kLongAgo;
+  inherited_tsn_ = static_cast<uint16_t>(tcb_.inbound.received.cumulative().value);
   if (context_.startup.hears_answers()) sender_.InheritWindow();
   if (!context_.startup.missed_no_packets) reassurance_.BeginRepeats(context_);
   if (context_.YieldsToBacklog()) heartbeats_.PostponeTrials(context_.now + kBacklogLasts);
@@ -39,12 +40,15 @@ void Association::Resume(Wakening wakening) {
 }
 
 // The first repeat of the SACK would delay every other peer. So a successor that is behind leaves it out, and so does
-// one to which this peer has since sent DATA, which has had a SACK of its own.
+// one to which this peer has since sent DATA, which has had a SACK of its own. The last is needless once the cumulative
+// TSN has moved, since the peer then discards any SACK of the old primary's (RFC 9260, 6.2.1 D i).
 void Association::RepeatResumption() {
   const bool is_first_repeat = repeat_at_ != kLongAgo && repeats_left_ > 1;
   const bool is_needless = is_first_repeat && (context_.common.lateness.is_behind() ||
                                                receiver_.last_data_at() > repeat_at_ - RepeatAfter(repeats_left_));
-  if (takes_data() && !is_needless && !(repeats_left_ > 1 && IsLateForSack(context_))) receiver_.RequestSack();
+  const bool has_moved = static_cast<uint16_t>(tcb_.inbound.received.cumulative().value) != inherited_tsn_;
+  if (takes_data() && (repeats_left_ > 1 ? !is_needless && !IsLateForSack(context_) : !has_moved))
+    receiver_.RequestSack();
   sender_.RepeatProbe();
   steerer_.Repeat();
   repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);

@@ -149,7 +149,8 @@ class Association {
   [[no_unique_address]] Closer closer_;  // The next three fit in its padding.
   Reassurance reassurance_;
   uint8_t repeats_left_ = 0;
-  bool peer_repeats_ = false;  // DATA, since our SHUTDOWN
+  bool peer_repeats_ = false;   // DATA, since our SHUTDOWN
+  uint16_t inherited_tsn_ = 0;  // the low bits of the cumulative one, when it was resumed
   Instant repeat_at_ = kNever;
 };
 

@@ -82,6 +82,17 @@ TEST_F(LoanTest, BytesStayInOrderAndTheEndComesLastHoweverOftenTheStreamChangesH
   EXPECT_TRUE(received == sent);
 }
 
+// It would otherwise miss the acknowledgements of what it sends.
+TEST_F(LoanTest, StreamOfTheMateIsReadFarAheadOfAnOwnerThatIsLate) {
+  const std::shared_ptr<Stream> stream = Overfull();
+  const Bytes sent(64 * kKiB);
+  for (int round = 0; round < 200; ++round) {
+    send(readers_[0].get(), sent.data(), sent.size(), MSG_NOSIGNAL);
+    ReadAheadUnlessLent(stream);
+  }
+  EXPECT_GT(stream->unread(), 4 * kMiB);
+}
+
 TEST_F(LoanTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChangesHands) {
   const std::shared_ptr<Stream> stream = Overfull();
   stream->DecodeFrames();

@@ -62,7 +62,7 @@ class Stream {
 
   // Decrypts one slice at least, and about `most` bytes at most, for the owner to read. Returns whether there is news.
   bool ReadAhead(Scratch& scratch, size_t most);
-  bool wants_input() const { return !ended_ahead_ && incoming_size_ < kMostReadAhead; }
+  bool wants_input() const { return !ended_ahead_ && incoming_size_ < (frame_reader_ ? kMostFramesAhead : kMostAhead); }
   bool has_left_input() const { return left_in_carrier_ > 0; }
   void NoteQuality();
   // Encrypts and writes about `most` bytes at most. Returns false if the carrier did not take them all.
@@ -75,7 +75,10 @@ class Stream {
     std::unique_ptr<DeferredBytes> then;
   };
 
-  static constexpr size_t kMostReadAhead = 512 * kKiB;
+  static constexpr size_t kMostFramesAhead = 512 * kKiB;
+  // The link's acknowledgements come among its data, so a link that is not read stops sending too. This is about the
+  // most that a primary lets a standby lack at the peak.
+  static constexpr size_t kMostAhead = 16 * kMiB;
 
   void PutIncoming(ByteView bytes);
   Carrier::Received Decrypt(Scratch& scratch, size_t most);

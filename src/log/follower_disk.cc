@@ -23,8 +23,23 @@ void FollowerDisk::OnApplied() {
   if (!primary_always_) local_.mates_disk() = {local_.log().latest()};
 }
 
+// The first snapshot begins just as the primary's output starts to wait for this node, and as the peers' packets start
+// to come here. While the primary's disk is sound, those go first, though not for long.
+void FollowerDisk::YieldSnapshotToLog() {
+  constexpr Duration kLate = 2ms;
+  constexpr Duration kLongest = 2s;
+  const AwakeTime awake = context_.watch.awake();
+  if (context_.load.host().link_wait < kLate || awake >= wal_began_at_ + kLongest) return;
+  if (local_.wal() && !local_.wal()->is_whole() && local_.mates_disk().is_sound)
+    local_.wal()->PauseSnapshot(awake + kLate);
+}
+
 bool FollowerDisk::EndTurn() {
-  if (writes() && !local_.wal() && local_.log().replica().whole) local_.StartWal();
+  if (writes() && !local_.wal() && local_.log().replica().whole) {
+    local_.StartWal();
+    wal_began_at_ = context_.watch.awake();
+  }
+  YieldSnapshotToLog();
   const MatesDisk& mates = local_.mates_disk();
   local_.EndTurn({.on_mates_disk = mates.is_sound ? std::optional(mates.holds) : std::nullopt,
                   .is_awaited = false,

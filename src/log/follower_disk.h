@@ -25,10 +25,13 @@ class FollowerDisk {
   bool writes() const { return context_.config.pair.wal_always || primary_always_; }
 
  private:
+  void YieldSnapshotToLog();
+
   Context& context_;
   LocalLog& local_;
   bool has_applied_ = false;
   bool primary_always_ = false;
+  AwakeTime wal_began_at_ = kLongAgoAwake;
   bool has_report_ = false;
   std::optional<link::OnDisk> told_;
   bool wal_erased_ = false;

@@ -1,7 +1,10 @@
 #include "flow/link_gauge.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
+
+#include "flow/allowance.h"
 
 namespace hitless::flow {
 namespace {
@@ -25,6 +28,7 @@ void LinkGauge::OnAcknowledged(AwakeTime awake, size_t bytes) {
   const Duration passed = awake - std::exchange(acknowledged_at_, awake);
   const double kept = Milliseconds(period_length_) / Milliseconds(period_length_ + passed);
   acknowledged_per_period_ = (acknowledged_per_period_ + bytes) * kept;
+  period_.acknowledged_bytes += bytes;
 }
 
 Duration LinkGauge::Note(AwakeTime awake, const Reading& reading) {
@@ -41,6 +45,7 @@ Duration LinkGauge::Note(AwakeTime awake, const Reading& reading) {
   const Duration relief = kPeriodsUntilRelieved * period_length_;
   full_since_ = period.full ? std::min(full_since_, began_at) : kNeverAwake;
   if (!period.full) longest_commit_ = 0s;
+  NoteRate(awake - began_at, period);
   if (!period.pressed) {
     if (awake - pressed_until_ >= relief) pressed_since_ = kNeverAwake;
     return 0s;
@@ -49,6 +54,22 @@ Duration LinkGauge::Note(AwakeTime awake, const Reading& reading) {
   pressed_until_ = awake;
   if (pressed_for() > 2 * relief) lasted_until_ = awake;
   return awake - began_at;
+}
+
+void LinkGauge::NoteRate(Duration length, const Period& period) {
+  constexpr Duration kUsualOver = 2s;
+  const auto bytes = static_cast<double>(period.acknowledged_bytes);
+  const bool is_pressed = period.pressed || pressed_since_ != kNeverAwake;
+  bytes_while_pressed_ = (pressed_since_ != kNeverAwake ? bytes_while_pressed_ : 0) + bytes;
+  if (!is_pressed)
+    usual_bytes_per_ms_ = std::lerp(bytes / Milliseconds(length), usual_bytes_per_ms_, Kept(length, kUsualOver));
+}
+
+bool LinkGauge::carries_usual_load() const {
+  constexpr double kRatedBytesPerMs = 20'000;
+  constexpr double kClearlyMore = 1.25;
+  return bytes_while_pressed_ >=
+         kClearlyMore * std::max(usual_bytes_per_ms_, kRatedBytesPerMs) * Milliseconds(pressed_for());
 }
 
 Duration LinkGauge::full_for() const {

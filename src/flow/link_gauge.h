@@ -9,7 +9,7 @@ namespace hitless::flow {
 
 // Measures the log's backlog against what the mate acknowledges in a short period, whatever the link's rate. The Policy
 // keeps it under that, so messages wait where they come from, and each commit is quick; see journal/back-pressure.md.
-// It does not ask whether the load has grown or the link has slowed down.
+// For that it does not ask whether the load has grown or the link has slowed down.
 class LinkGauge {
  public:
   struct Reading {
@@ -43,6 +43,9 @@ class LinkGauge {
   Duration full_for() const;
   // How much of the wait of the peers' packets shows that the link cannot carry them. Large commits do not.
   Duration Blame(Duration packets_wait) const { return std::clamp<Duration>(packets_wait - excused(), 0s, full_for()); }
+  // While the link has been the limit, the mate has taken more than it had to before, and more than the rated load.
+  // Whatever waits meanwhile is then a surplus.
+  bool carries_usual_load() const;
   // When the link was last the limit for more than a hiccup.
   AwakeTime lasted_until() const { return lasted_until_; }
 
@@ -51,8 +54,10 @@ class LinkGauge {
     bool pressed = false;
     bool full = false;
     size_t packet_bytes = 0;
+    size_t acknowledged_bytes = 0;
   };
 
+  void NoteRate(Duration length, const Period& period);
   Duration excused() const { return std::max<Duration>(longest_commit_ - period_length_, 0s); }
 
   Duration period_length_ = kShortestPeriod;  // in which the link should drain a full backlog
@@ -64,6 +69,8 @@ class LinkGauge {
 
   AwakeTime pressed_since_ = kNeverAwake;
   AwakeTime pressed_until_ = kLongAgoAwake;
+  double usual_bytes_per_ms_ = 0;  // before that
+  double bytes_while_pressed_ = 0;
   AwakeTime full_since_ = kNeverAwake;
   Duration longest_commit_{};  // since then
   AwakeTime lasted_until_ = kLongAgoAwake;

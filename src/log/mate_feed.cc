@@ -136,7 +136,8 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Durati
           .pressed_for = link_gauge_.pressed_for(),
           .overfull = link_gauge_.FillByBytes(backlog()) >= 1,
           .in_transit = delay - std::min(delay, context_.watch.AwakeSince(piece_carried_at_)),
-          .packets_wait = link_gauge_.Blame(packets_wait)};
+          .packets_wait = link_gauge_.Blame(packets_wait),
+          .carries_usual_load = link_gauge_.carries_usual_load()};
 }
 
 }  // namespace hitless::log

@@ -13,7 +13,7 @@ namespace hitless::pair {
 // Back-pressure fits the log to whatever the link and the standby carry, so no load makes a standby late. One is given
 // up only if the peers' timers would otherwise end their associations: when its log stands still, when commits take too
 // long, or when even the narrowest windows let in more than it takes. One that says that it is starved of its cores has
-// failed, and may make messages wait only within the promise of 3 s.
+// failed, and may make messages wait only within the promise of 3 s, unless it is only a burst that makes them wait.
 class Lateness {
  public:
   // The rest of the 3 s is for working off what has waited.
@@ -35,7 +35,8 @@ class Lateness {
     const bool peers_would_give_up =
         follower.lateness() > longest || follower.delay > std::max(longest + config_.slow_standby, kLongestLargeCommit);
     if (!follower.is_starved) unstarved_at_ = awake;
-    const bool starves_the_pair = std::min(follower.pressed_for, awake - unstarved_at_) > kLongestWaitForStarved;
+    const bool starves_the_pair =
+        !follower.carries_usual_load && std::min(follower.pressed_for, awake - unstarved_at_) > kLongestWaitForStarved;
     return stands_still || lags || peers_would_give_up || follower.packets_wait > longest || starves_the_pair;
   }
 

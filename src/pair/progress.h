@@ -15,14 +15,15 @@ struct FollowerProgress {
   bool holds_released = false;  // every fact that any output has revealed
   Duration delay{};             // of its oldest unacknowledged batch
   size_t backlog = 0;
-  size_t snapshot_size = 0;        // of one that began now, roughly
-  std::optional<Network> network;  // of its connection, while it has one
-  Duration round_trip{};           // of that network
-  Duration pressed_for{};          // for how long messages have been waiting for room in the log
-  bool overfull = false;           // Its backlog is more than back-pressure allows a standby.
-  Duration in_transit{};           // the part of `delay` in which the link was seen to carry all that it can
-  Duration packets_wait{};         // the peers', for room in the log
-  bool is_starved = false;         // of its cores, by its own word, and the primary is not
+  size_t snapshot_size = 0;         // of one that began now, roughly
+  std::optional<Network> network;   // of its connection, while it has one
+  Duration round_trip{};            // of that network
+  Duration pressed_for{};           // for how long messages have been waiting for room in the log
+  bool overfull = false;            // Its backlog is more than back-pressure allows a standby.
+  Duration in_transit{};            // the part of `delay` in which the link was seen to carry all that it can
+  Duration packets_wait{};          // the peers', for room in the log
+  bool is_starved = false;          // of its cores, by its own word, and the primary is not
+  bool carries_usual_load = false;  // though messages wait
 
   Duration lateness() const { return delay - in_transit; }
 };

@@ -211,5 +211,29 @@ TEST(LinkGauge, ThinLinkIsFullOnceItsDelayKeepsAMateOut) {
   }
 }
 
+// journal/bug-burst-costs-a-starved-standby.md
+class UsualLoad : public Pressure {
+ protected:
+  // The rates are in bytes a millisecond.
+  bool IsCarriedAfter(size_t usual, size_t offered, size_t taken) {
+    link_rate_ = 1'000'000;
+    packet_rate_ = usual;
+    Run(6s);
+    link_rate_ = taken;
+    packet_rate_ = offered;
+    Run(2500ms);
+    EXPECT_GT(gauge_.pressed_for(), 2s);
+    return gauge_.carries_usual_load();
+  }
+};
+
+TEST_F(UsualLoad, IsCarriedThroughABurstByAMateThatTakesMoreThanBefore) {
+  EXPECT_TRUE(IsCarriedAfter(20'000, 120'000, 55'000));
+}
+
+TEST_F(UsualLoad, IsNotCarriedByAMateThatHasSlowedDown) { EXPECT_FALSE(IsCarriedAfter(100'000, 100'000, 55'000)); }
+
+TEST_F(UsualLoad, IsAtLeastTheRatedOne) { EXPECT_FALSE(IsCarriedAfter(0, 20'000, 10'000)); }
+
 }  // namespace
 }  // namespace hitless::flow

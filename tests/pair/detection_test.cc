@@ -227,6 +227,16 @@ TEST_F(Pair, StarvedStandbyIsKeptOnlyForAsLongAsMessagesCanWait) {
   EXPECT_LT(b_->lag.pressed_for, 2500ms);
 }
 
+// journal/bug-burst-costs-a-starved-standby.md
+TEST_F(Pair, StarvedStandbyIsKeptThroughABurstIfItCarriesTheUsualLoad) {
+  b_->lag = {.delay = 30ms, .pressed_for = 5s, .is_starved = true, .carries_usual_load = true};
+  Run(5s);
+  ASSERT_TRUE(AWaitsForB());
+  b_->lag.carries_usual_load = false;
+  Run(100ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
 TEST_F(Pair, StandbyThatIsStarvedForAMomentIsNotBlamedForALongOverload) {
   b_->lag = {.delay = 60ms, .pressed_for = 30s};
   Run(3s);

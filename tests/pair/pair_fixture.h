@@ -121,6 +121,7 @@ class Pair : public testing::Test {
       progress.follower->in_transit = other.lag.in_transit;
       progress.follower->packets_wait = other.lag.packets_wait;
       progress.follower->is_starved = other.lag.is_starved;
+      progress.follower->carries_usual_load = other.lag.carries_usual_load;
       progress.follower->overfull = other.lag.overfull;
     }
     progress.revealed = self.revealed;

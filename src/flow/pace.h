@@ -31,6 +31,7 @@ struct Pace {
   bool heavy = false;               // The host batches what it can, though a light load would gain nothing by it.
   Duration linger{};                // An association's output waits so long, to share packets.
   Duration extra_sack_delay{};      // A routine SACK waits so much longer than usual, and does not linger.
+  Duration extra_send_delay{};      // Sends that fill no packet wait so long for a SACK to leave with.
   Requests requests = Requests::kAll;
   size_t request_ration = SIZE_MAX;  // The most bytes in one of those reads now and then.
   bool congested = false;            // A peer that causes more than its share of work is held to it.

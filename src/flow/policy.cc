@@ -16,7 +16,11 @@ constexpr double kRateOfLongestWaits = 2.5 * kHeavyRate;
 
 // By how long it will take to send the packets that wait.
 constexpr Duration kLongSendingBacklog = 10ms;
+// One slow commit releases a long backlog. To stop for that would leave the senders without work a commit later.
+constexpr Duration kBacklogThatPauses = 30ms;
 constexpr Duration kLookAtBacklogEvery = 200us;
+
+constexpr Duration kLongestSendDelay = 150ms;
 
 constexpr size_t kGateLimit = 32 * kMiB;
 
@@ -39,8 +43,16 @@ void Policy::OnCommitLoad(const CommitLoad& load) {
 void Policy::OnRoleChanged() {
   work_ = {.messages = work_.messages, .sends = work_.sends};
   regulator_ = {};
-  input_wait_ms_ = sends_owed_ = 0;
+  sends_owed_ = 0;
+  pace_.extra_send_delay = 0s;
   OnCommitLoad({});
+}
+
+void Policy::Inherit(Instant now, double packets_per_second) {
+  rate_ = std::max(rate_, packets_per_second);
+  if (rate_ >= kHeavyRate) burst_at_ = now;
+  pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
+  Batch();
 }
 
 // A flood of packets that are answered at once may keep the backlog up for ever, so the engine still runs now and then.
@@ -55,7 +67,7 @@ Instant Policy::BeginTurn(Instant now) {
   pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
   const Duration backlog = SendingBacklog();
   const bool engine_is_owed = now - engine_ran_at_ > kLongestEnginePause && backlog < 16 * kLongSendingBacklog;
-  pauses_engine_ = backlog >= kLongSendingBacklog && !engine_is_owed;
+  pauses_engine_ = backlog >= kBacklogThatPauses && !engine_is_owed;
   if (!pauses_engine_) engine_ran_at_ = now;
   HoldBack();
   return backlog >= kLongSendingBacklog ? now + kLookAtBacklogEvery : kNever;
@@ -97,22 +109,22 @@ double Policy::DisksFill() const {
 // They always keep a little, since the commits that finish work are among them. Once their sends are a tenth of a
 // second behind the peers' messages, they get one for each, which mostly leaves in the packet of that message's SACK.
 // Their own wait would not do, since most of it is out of sight in the application. A link is paid by the byte, so
-// there only work that was taken on counts as waiting. The peers' timers come before all of that.
+// there only work that was taken on counts as waiting. The peers' timers come before all of that: a timeout costs a
+// repeat and its SACK, and takes a busy peer's congestion window.
 double Policy::RequestsOverShare() const {
-  constexpr double kLeast = 1.0 / 6, kMost = 2;
-  constexpr Duration kLongWaitForLink = 300ms, kPeersAreAtRisk = 400ms;
+  constexpr double kLeast = 1.0 / 6, kModest = 0.5, kMost = 2;
+  constexpr Duration kLongWaitForLink = 300ms, kPeersMayTimeOut = 50ms, kPeersAreAtRisk = 400ms;
   constexpr double kFarBehind = 2;  // Only a mate that is catching up gets so far, and it must then gain on the log.
   double share = kLeast;
   if (commit_.link_fill >= 0.5) {
     if (work_.applications_wait >= kLongWaitForLink && commit_.link_fill < kFarBehind) share = kMost;
   } else if (sends_owed_ >= messages_ && AnswersWait() < kPeersAreAtRisk) {
-    share = kMost;
+    share = AnswersWait() < kPeersMayTimeOut ? kMost : kModest;
   }
   return request_bytes_ / (share * packet_bytes_ + 1);
 }
 
 void Policy::Sample(Instant now) {
-  constexpr Duration kWaitMemory = 30ms;
   const Duration passed = std::min<Duration>(now - std::exchange(sampled_at_, now), 1s);
   const HostLoad then = std::exchange(sampled_, host_);
   const auto rate = [&](double count, double before) {
@@ -132,10 +144,17 @@ void Policy::Sample(Instant now) {
   regulator_.Step(passed, wait, std::exchange(unsampled_bytes_, 0));
   // Lingering spares only the cores, but under an allowance it also slows the peers that no window can.
   const Duration peers_wait = allowance().limits() ? wait : std::min(wait, AnswersWait());
-  const Duration input_wait = std::min<Duration>(std::max(peers_wait, host_.requests_wait), 60ms);
-  input_wait_ms_ =
-      std::lerp(Milliseconds(input_wait), input_wait_ms_, Kept(std::min(passed, 2 * kSampleEvery), kWaitMemory));
+  AdjustDelay(passed, std::max(peers_wait, host_.requests_wait));
   Batch();
+}
+
+// The delay grows for as long as input waits, and so finds the least that lets the node keep up. It changes no faster
+// than time passes, or all that it has held would leave in one burst.
+void Policy::AdjustDelay(Duration passed, Duration wait) {
+  constexpr Duration kTargetWait = 7ms;
+  const double slope = std::min(Milliseconds(wait) / Milliseconds(kTargetWait) - 1, 1.0);
+  const Duration step = std::min<Duration>(OfMilliseconds(slope * Milliseconds(passed)), 2 * kSampleEvery);
+  pace_.extra_send_delay = std::clamp<Duration>(pace_.extra_send_delay + step, 0s, kLongestSendDelay);
 }
 
 Duration Policy::GrowWithRate(double from_rate, Duration longest) const {
@@ -149,24 +168,27 @@ void Policy::Batch() {
   // The end of a wait for more costs a wake-up too, so it pays only if more is likely to come.
   constexpr double kRateWorthGathering = 4000;
   pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
-  pace_.gather = rate_ < kRateWorthGathering ? 0s : OfMilliseconds(std::clamp(rate_ / 45'000, 0.25, 1.5));
+  pace_.gather = rate_ < kRateWorthGathering ? 0s : OfMilliseconds(std::clamp(rate_ / 32'000, 0.25, 1.5));
   // A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that. Under
   // heavy load every peer has company for its packets anyway.
   pace_.wait_for_company = pace_.heavy ? 0ms : 4ms;
 
   // The further behind the node falls, the faster it gets. With a commit, the wait must stay under a timeout of 100 ms.
-  constexpr Duration kUsualLinger = 3500us;
+  constexpr Duration kUsualLinger = 3500us, kLongestLinger = 45ms;
   const double commit_ms =
       std::max(commit_.link_fill * Milliseconds(LinkGauge::kShortestPeriod), Milliseconds(commit_.wal_wait));
-  const double longest_ms = std::clamp(60 - commit_ms, 25.0, 45.0);
-  pace_.linger = std::max(OfMilliseconds(std::min(1.5 * (input_wait_ms_ - 10), longest_ms)),
-                          GrowWithRate(kHeavyRate, kUsualLinger));
-  regulator_.SetLinger(pace_.linger);
+  const Duration needed =
+      std::min({pace_.extra_send_delay, OfMilliseconds(std::max(60 - commit_ms, 25.0)), kLongestLinger});
+  // The last resort is that urgent SACKs wait too. That slows the peers which have only one chunk in flight.
+  const Duration last_resort = std::min(pace_.extra_send_delay - (kLongestSendDelay - kLongestLinger),
+                                        OfMilliseconds(1.5 * (regulator_.usual_wait_ms() - 10)));
+  pace_.linger = std::max(std::min(needed, last_resort), GrowWithRate(kHeavyRate, kUsualLinger));
+  regulator_.SetLinger(std::max(needed, pace_.linger));
   // A SACK's wait delays no message, and saves packets. But a peer's timeout follows our slowest SACKs, and that is how
   // long a message waits which it sent to a dead machine (journal/where-the-time-goes.md).
   constexpr Duration kLongestExtraSackDelay = 15ms;
   const Duration affordable = GrowWithRate(2 * kHeavyRate, kLongestExtraSackDelay) - AnswersWait();
-  pace_.extra_sack_delay = std::max<Duration>({affordable, pace_.linger - kUsualLinger, 0s});
+  pace_.extra_sack_delay = std::max<Duration>({affordable, needed - kUsualLinger, 0s});
 }
 
 void Policy::HoldBack() {
@@ -186,7 +208,7 @@ void Policy::HoldBack() {
 
   // Handshakes are answered at once, and would have all of the sending.
   const Duration backlog = SendingBacklog();
-  pace_.congested = pauses_engine_ || commit_.link_fill >= 0.5 || DisksFill() >= 1.0 / 8;
+  pace_.congested = backlog >= kLongSendingBacklog || commit_.link_fill >= 0.5 || DisksFill() >= 1.0 / 8;
   pace_.defers_inits =
       backlog >= kLongSendingBacklog / 2 || pace_.congested || std::max(AnswersWait(), work_.deliveries_wait) >= kLate;
   pace_.rations_handshakes = backlog >= 2 * kLongSendingBacklog;
@@ -194,8 +216,7 @@ void Policy::HoldBack() {
   pace_.runs_engine = !saving_ && !pauses_engine_ && commit_.gate_bytes < 2 * kGateLimit;
   pace_.processes_packets = !saving_ && !log_is_full && !(commit_.packets_yield && commit_.link_fill >= 1);
   // What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
-  pace_.reads_input =
-      !saving_ && backlog < (host_.threads_wait >= kLongSendingBacklog / 2 ? 1 : 8) * kLongSendingBacklog;
+  pace_.reads_input = !saving_ && backlog < (host_.threads_wait >= kBacklogThatPauses / 2 ? 1 : 3) * kBacklogThatPauses;
   // The link is always read, and peers that have timed out write to the standby. Their repeats alone can keep up the
   // backlog, and nothing else would ever be read (journal/repeats-in-an-overload.md).
   constexpr Duration kPeersTimeOut = 100ms;

@@ -15,9 +15,10 @@ enum class Bottleneck { kProcessor, kLink, kDisks };
 // Decides who waits when there is too much to do; see journal/one-policy.md. The host and the node only measure, and
 // carry out the Pace and the Allowance. Whether the cores, the link or the disks are the limit, the steps are the same.
 //
-//  1. Applications wait. They have no timers, and share a wait evenly. Whatever a peer waits is added to its round
-//     trip, and its congestion window then holds back the busiest associations alone.
-//  2. Output lingers, so that messages share packets. That too costs everyone the same, and it adds capacity.
+//  1. Sends wait for a SACK to leave with, and routine SACKs for each other. A packet costs as much as three messages,
+//     so that adds capacity.
+//  2. Applications wait. They have no timers, and share a wait evenly. Whatever a peer waits is added to its round
+//     trip, and a busy peer that times out twice needs seconds to regain its congestion window.
 //  3. Once applications are 100 ms behind, they get a send for each message, and the peers get an allowance.
 class Policy {
  public:
@@ -33,6 +34,8 @@ class Policy {
   // A primary that is saving its state before it stops takes nothing more, from the next turn on.
   void OnSaving(bool saving) { saving_ = saving; }
   void OnRoleChanged();
+  // A successor begins at its predecessor's pace, and not at that of the standby which it was.
+  void Inherit(Instant now, double packets_per_second);
   // Returns when to be called again. Nothing tells the node when the host has caught up with its sending.
   Instant BeginTurn(Instant now);
 
@@ -72,6 +75,7 @@ class Policy {
   double RequestsOverShare() const;
   void Sample(Instant now);
   Duration GrowWithRate(double from_rate, Duration longest) const;
+  void AdjustDelay(Duration passed, Duration wait);
   void Batch();
   void HoldBack();
 
@@ -92,7 +96,6 @@ class Policy {
   double sends_owed_ = 0;    // for those, over ten times as long
   double rate_ = 0;          // packets a second in the busier direction
   double sending_rate_ = 0;  // of those that have left
-  double input_wait_ms_ = 0;
 
   Instant burst_at_ = kLongAgo;
   Instant handed_over_at_ = kLongAgo;

@@ -15,6 +15,7 @@ class Regulator {
   void SetLinger(Duration linger) { allowance_.linger = linger; }
 
   const Allowance& allowance() const { return allowance_; }
+  double usual_wait_ms() const { return wait_ms_; }
 
  private:
   void LearnHabits(Duration passed, double bytes);

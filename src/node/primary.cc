@@ -184,6 +184,7 @@ Instant Primary::FlushEngine() {
   if (is_long_shut) return context_.watch.now() + kLongShut / 100;
   overload_.Note(context_.watch.awake(), context_.load.bottleneck(), context_.environment);
   engine_->ExtendSackDelay(pace.extra_sack_delay);
+  engine_->ExtendSendDelay(pace.extra_send_delay);
   if (!pace.runs_engine) return kNever;
   if (engine_->deals() && !engine_->has_dealt() && context_.watch.now() < shards_.next_flush())
     return shards_.next_flush();

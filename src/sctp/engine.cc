@@ -179,6 +179,8 @@ void Engine::SetWastedMemory(size_t bytes) { parts_->common.memory.SetWasted(byt
 
 void Engine::ExtendSackDelay(Duration extra) { parts_->common.extra_sack_delay = extra; }
 
+void Engine::ExtendSendDelay(Duration extra) { parts_->common.extra_send_delay = extra; }
+
 void Engine::Reconfigure(Instant now) {
   parts_->common.now = now;
   ++parts_->common.changes;

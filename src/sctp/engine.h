@@ -95,6 +95,8 @@ class Engine {
   Duration output_wait() const;
   // A routine SACK may wait so much longer than usual, for DATA to share its packet.
   void ExtendSackDelay(Duration extra);
+  // Sends that fill no packets may wait so long, for a SACK to leave with.
+  void ExtendSendDelay(Duration extra);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
   // Whether the mate has time to send the routine SACKs that go alone, which then take a path from its address.

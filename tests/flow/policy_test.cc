@@ -93,25 +93,42 @@ TEST_F(Load, SacksWaitLongerAtTheHighestRatesButLessByWhatTheirPacketsHaveWaited
   EXPECT_EQ(pace_.extra_sack_delay, 0s);
   Run(1s, 300);
   EXPECT_EQ(pace_.extra_sack_delay, 15ms);
-  host_.packets_wait = 8ms;
+  host_.packets_wait = 6ms;
   Run(100ms, 300);
-  EXPECT_EQ(pace_.extra_sack_delay, 7ms);
+  EXPECT_EQ(pace_.extra_sack_delay, 9ms);
 }
 
 TEST_F(Load, SacksWaitAsLongAsOtherOutputLingers) {
-  host_.requests_wait = 1s;
+  host_.packets_wait = 1s;
   Run(1s, 45);
   EXPECT_EQ(pace_.extra_sack_delay, pace_.linger - 3500us);
 }
 
-TEST_F(Load, OutputLingersWhileInputIsBehindButNotUntilAPeerTimesOut) {
+TEST_F(Load, SendsAreDelayedWhileInputIsBehindAndLeaveInNoBurst) {
   host_.requests_wait = 20ms;
+  Run(100ms);
+  EXPECT_NEAR(Milliseconds(pace_.extra_send_delay), 100, 5);
+  EXPECT_EQ(pace_.linger, 0s);
+  Run(1s);
+  EXPECT_EQ(pace_.extra_send_delay, 150ms);
+  EXPECT_EQ(pace_.linger, 0s);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+  host_.requests_wait = 0s;
+  Run(50ms);
+  EXPECT_NEAR(Milliseconds(pace_.extra_send_delay), 100, 5);
+  Run(110ms);
+  EXPECT_EQ(pace_.extra_send_delay, 0s);
+}
+
+TEST_F(Load, OutputLingersWhilePacketsStayBehindButNotUntilAPeerTimesOut) {
+  host_.packets_wait = 20ms;
+  Run(100ms);
+  EXPECT_EQ(pace_.linger, 0s);
   Run(1s);
   EXPECT_NEAR(Milliseconds(pace_.linger), 15, 1);
-  host_.requests_wait = 10s;
+  host_.packets_wait = 10s;
   Run(100ms);
   EXPECT_EQ(pace_.linger, 45ms);
-  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
   policy_.OnCommitLoad({.wal_wait = 40ms});
   Run(10ms);
   EXPECT_EQ(pace_.linger, 25ms);
@@ -154,21 +171,30 @@ TEST_F(Load, RequestsThatAreFarBehindGetASendForEachMessageUntilPeersAreAtRisk) 
   EXPECT_LT(count_sends(100), 100 * 20);
   count_sends(100);
   EXPECT_NEAR(count_sends(1000), 1000 * 90, 1000 * 10);
+  host_.packets_wait = 60ms;
+  count_sends(500);
+  EXPECT_NEAR(count_sends(1000), 1000 * 50, 1000 * 5);
   host_.packets_wait = 500ms;
   count_sends(500);
   EXPECT_LT(count_sends(1000), 1000 * 20);
 }
 
 TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
-  host_.unsent_packets = 2000;
-  host_.threads_wait = 10ms;
+  host_.unsent_packets = 4000;
+  host_.threads_wait = 20ms;
   Run(20ms);
   EXPECT_FALSE(pace_.reads_input);
-  EXPECT_EQ(policy_.allowance().wait, 10ms);
+  EXPECT_EQ(policy_.allowance().wait, 20ms);
+}
+
+TEST_F(Load, WhatOneSlowCommitReleasesStopsNeitherTheEngineNorTheInput) {
+  host_ = {.unsent_packets = 2500, .threads_wait = 10ms};
+  EXPECT_EQ(Run(20ms), 20);
+  EXPECT_TRUE(pace_.reads_input);
 }
 
 TEST_F(Load, RelaysDoNotKeepTheOtherInputFromBeingRead) {
-  host_ = {.unsent_packets = 2000, .threads_wait = 10ms};
+  host_ = {.unsent_packets = 4000, .threads_wait = 20ms};
   Run(90ms);
   EXPECT_TRUE(pace_.takes_relays);
   Run(20ms);

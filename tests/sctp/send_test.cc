@@ -41,6 +41,43 @@ TEST_P(Sending, OutputLingersToSharePacketsForAsLongAsItIsTold) {
   EXPECT_EQ(peer.Take(), Lines{"DATA 3"});
 }
 
+TEST_P(Sending, DelayedSendsLeaveWithTheNextSackWhichTheyDoNotHurry) {
+  Connect();
+  gateway.engine().ExtendSackDelay(30ms);
+  gateway.engine().ExtendSendDelay(150ms);
+  peer.Send(peer.Data(1, "first"));
+  gateway.Advance(50ms);
+  peer.Take();
+  Send(1);
+  gateway.Advance(50ms);
+  peer.Send(peer.Data(2, "routine"));
+  Send(1);
+  gateway.Advance(39ms);
+  EXPECT_EQ(peer.Take(), Lines{});
+  gateway.Advance(3ms);
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 2", "DATA 1", "DATA 2"}));
+  EXPECT_EQ(peer.taken.size(), 1u);
+  peer.Send(peer.Sack(2));
+
+  Send(1);
+  gateway.Advance(149ms);
+  EXPECT_EQ(peer.Take(), Lines{});
+  gateway.Advance(2ms);
+  EXPECT_EQ(peer.Take(), Lines{"DATA 3"});
+}
+
+TEST_P(Sending, SendsThatFillPacketsOrWaitForAWindowAreNotDelayed) {
+  Connect();
+  gateway.engine().ExtendSendDelay(150ms);
+  Send(2, 1000);
+  EXPECT_EQ(peer.Take(), Lines{});
+  Send(4, 1000);
+  EXPECT_EQ(peer.Take().size(), 4u);
+  Send(1);
+  peer.Send(peer.Sack(4));
+  EXPECT_EQ(peer.Take(), (Lines{"DATA 5", "DATA 6", "DATA 7"}));
+}
+
 TEST_P(Sending, EachStreamCountsItsOwnOrderedMessages) {
   Connect();
   gateway.Send(id, Text("a", 1));

@@ -69,7 +69,7 @@ Outcome Association::OnPredictedPacket(const Incoming& incoming) {
   return std::nullopt;
 }
 
-bool Association::CanSkipFlush() { return IsSteady() && sender_.has_sent_all() && receiver_.CanSkipFlush(); }
+bool Association::CanSkipFlush() { return IsSteady() && receiver_.CanSkipFlush(); }
 
 Outcome Association::FlushSteady() {
   if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;

@@ -30,6 +30,7 @@ struct Common {
   flow::Allowance allowance{};
   Lateness lateness{};
   Duration extra_sack_delay{};
+  Duration extra_send_delay{};
   Duration peers_slice = Duration::max();  // see Engine::SetPeersSlice
   bool has_blocked_address = false;        // An association has just confirmed one, so the PeerSweep is due.
   bool has_standby = false;

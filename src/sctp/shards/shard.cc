@@ -12,6 +12,9 @@ constexpr size_t kPacketsPerTurn = 1024;
 constexpr size_t kAssociationsPerTurn = 2048;
 constexpr size_t kSendsReturnedPerTurn = 8192;
 
+// The least congestion window lets so much go at once.
+constexpr size_t kWorthItsOwnPackets = 3000;
+
 }  // namespace
 
 Shard::Shard(Common& common, const Outlets& outlets, size_t index, Owner& owner)
@@ -91,7 +94,8 @@ bool Shard::TakePredicted(const Tcb& tcb, const Incoming& incoming) {
   Entry* const entry = entries_.Find(tcb.id);
   if (!entry || !entry->association.IsPredicted(incoming)) return false;
   if (!Survives(tcb, [&] { return entry->association.OnPredictedPacket(incoming); })) return true;
-  if (!entry->queued && entry->association.CanSkipFlush()) {
+  const bool must_send = entry->delayed_bytes == 0 && !entry->association.sender().has_sent_all();
+  if (!entry->queued && !must_send && entry->association.CanSkipFlush()) {
     Schedule(*entry, /*lingering=*/false);
   } else {
     Enqueue(*entry, tcb.id);
@@ -102,8 +106,42 @@ bool Shard::TakePredicted(const Tcb& tcb, const Incoming& incoming) {
 void Shard::Send(const Tcb& tcb, sctp::Send send) {
   ++context_.counters.messages_sent;
   MtuProbes(context_, tcb).FitFragments(send.message.payload.size());
+  const bool is_delayed = context_.common.extra_send_delay > 0s && DelaysSend(tcb, send.message.payload.size());
   context_.recorder.RecordFresh(SendQueued{tcb.id, std::move(send)});
-  Wake(tcb);
+  if (!is_delayed) Wake(tcb);
+}
+
+// Such a send leaves with the association's next flush, which is mostly that of a SACK. One that a window holds back
+// must leave as soon as that opens.
+bool Shard::DelaysSend(const Tcb& tcb, size_t size) {
+  Entry* const entry = entries_.Find(tcb.id);
+  if (!entry || entry->queued) return false;
+  const size_t bytes = entry->delayed_bytes + wire::Data::kHeaderSize + size;
+  if (bytes >= kWorthItsOwnPackets) return false;
+  if (entry->delayed_bytes == 0) {
+    if (!entry->association.sender().has_sent_all()) return false;
+    entry->delayed_as = first_delayed_send_ + static_cast<uint32_t>(delayed_sends_.size());
+    delayed_sends_.PushBack({tcb.id, context_.now});
+  }
+  entry->delayed_bytes = static_cast<uint16_t>(bytes);
+  return true;
+}
+
+void Shard::EnqueueDelayedSends() {
+  constexpr size_t kAhead = 12;
+  for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSend() <= context_.now; ++due, ++first_delayed_send_) {
+    if (delayed_sends_.size() > 2 * kAhead) {
+      entries_.Prefetch(delayed_sends_[2 * kAhead].id);
+      PrefetchForWriting(entries_.Find(delayed_sends_[kAhead].id));
+    }
+    const AssociationId id = delayed_sends_.PopFront().id;
+    Entry* const entry = entries_.Find(id);
+    if (entry && entry->delayed_bytes > 0 && entry->delayed_as == first_delayed_send_) Enqueue(*entry, id);
+  }
+}
+
+Instant Shard::NextDelayedSend() const {
+  return delayed_sends_.empty() ? kNever : delayed_sends_.front().since + context_.common.extra_send_delay;
 }
 
 // One that has not been resumed yet will tell its window when it is.
@@ -192,6 +230,7 @@ size_t Shard::CountDue(Duration linger) const {
 void Shard::Flush(Duration linger) {
   EnqueueDue();
   EnqueueDelayedSacks(linger);
+  EnqueueDelayedSends();
   const uint64_t& packets = context_.counters.packets_sent;
   const uint64_t packet_limit = packets + kPacketsPerTurn;
   sends_returned_ = 0;
@@ -228,6 +267,7 @@ void Shard::FlushNext(Duration linger, uint64_t packet_limit) {
 
 void Shard::FlushOne(Entry& entry, bool lingering) {
   entry.queued = false;
+  entry.delayed_bytes = 0;
   const Tcb& tcb = entry.association.tcb();
   const size_t sends = tcb.outbound.sends().size();
   const uint64_t messages = context_.counters.messages_received;
@@ -251,7 +291,8 @@ Instant Shard::EndTurn(Duration linger) {
   again_.clear();
   // The user was flushed before us, so whatever we have just told it needs another turn.
   if (std::exchange(told_user_, false)) return context_.now;
-  return std::min({wheel_.NextVisit(), NextDelayedSack(), queue_.empty() ? kNever : queue_.front().since + linger});
+  return std::min({wheel_.NextVisit(), NextDelayedSack(), NextDelayedSend(),
+                   queue_.empty() ? kNever : queue_.front().since + linger});
 }
 
 // Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.

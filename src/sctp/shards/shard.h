@@ -74,6 +74,8 @@ class alignas(kCacheLine) Shard {
     }
 
     bool queued = false;
+    uint16_t delayed_bytes = 0;        // of sends, since the last flush
+    uint32_t delayed_as = 0;           // the number of its place in `delayed_sends_`
     Instant sack_listed_for = kNever;  // in `delayed_sacks_`
     TimerWheel::Timer timer;
     Association association;
@@ -123,6 +125,10 @@ class alignas(kCacheLine) Shard {
   void EnqueueDue();
   void EnqueueDelayedSacks(Duration linger);
   Instant NextDelayedSack() const;
+  // Returns false if the association is to be flushed as usual.
+  bool DelaysSend(const Tcb& tcb, size_t size);
+  void EnqueueDelayedSends();
+  Instant NextDelayedSend() const;
   size_t CountDue(Duration linger) const;
   void FlushNext(Duration linger, uint64_t packet_limit);
   void FlushOne(Entry& entry, bool lingering);
@@ -157,6 +163,8 @@ class alignas(kCacheLine) Shard {
   // They all wait equally long, so a queue keeps them in order. Most leave early with DATA, and are skipped here. On
   // the wheel each of those would cost several cache misses.
   Ring<DelayedSack, kKeptInQueues> delayed_sacks_;
+  Ring<Waiting, kKeptInQueues> delayed_sends_;  // likewise
+  uint32_t first_delayed_send_ = 0;             // the number of its first place
   std::vector<AssociationId> again_;  // had more to send than one turn allows, and so have no reason to linger
   Duration output_wait_{};
   size_t sends_returned_ = 0;  // by this Flush

@@ -222,6 +222,7 @@ class Game {
     if (tcb && dice_.Percent(10)) dice_.Percent(80) ? engine.Shutdown(tcb->id) : engine.Abort(tcb->id);
     if (dice_.Percent(10)) gateway_.linger = dice_.OneOf<Duration>({0ms, 3ms, 25ms});
     if (dice_.Percent(10)) engine.ExtendSackDelay(dice_.OneOf<Duration>({0ms, 15ms}));
+    if (dice_.Percent(10)) engine.ExtendSendDelay(dice_.OneOf<Duration>({0ms, 150ms}));
     if (dice_.Percent(10)) engine.SetAllowance({.most_saved = dice_.Percent(70) ? 1000.0 : 0});
     if (dice_.Percent(5)) {
       gateway_.config.peers.assign(dice_.Below(2), {"switch", {*IpNetwork::Parse("10.1.1.0/24")}});

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "mailbox/seal.h"
+
 namespace hitless::client {
 namespace {
 
@@ -14,9 +16,8 @@ constexpr size_t kLargestSpareBuffer = 2048;
 }  // namespace
 
 void Inbox::BeginLineage(const Lineage& lineage) {
-  constexpr size_t kMostLineages = 16;
   if (returns_.back().lineage != lineage) returns_.push_back({lineage, last_own_});
-  if (returns_.size() > kMostLineages) returns_.pop_front();
+  if (returns_.size() > mailbox::Seals::kMost + 1) returns_.pop_front();  // The present one is among them.
 }
 
 bool Inbox::HasOwnWaitingOf(const Lineage& lineage) const {

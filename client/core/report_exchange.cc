@@ -1,9 +1,10 @@
 #include "core/report_exchange.h"
 
+#include "mailbox/seal.h"
+
 namespace hitless::client {
 namespace {
 
-constexpr size_t kDeposalsRemembered = 16;
 constexpr Duration kPatienceForReports = 1s;
 constexpr Duration kPatienceForApplication = 10s;
 constexpr Duration kForWorkersToConnect = 300ms;
@@ -37,7 +38,7 @@ void Reporter::OnDeposed(const Session& owner) {
   Tenure& last = deposals_.back().second;
   const bool had_state = std::exchange(last, owner.tenure()).has_state;
   last.has_state |= had_state;
-  if (deposals_.size() > kDeposalsRemembered) deposals_.pop_front();
+  if (deposals_.size() > mailbox::Seals::kMost) deposals_.pop_front();
 }
 
 bool Reporter::IsOpen(const Lineage& lineage) const {

@@ -265,7 +265,7 @@ struct ClaimSpool {
 struct AskKept {
   static constexpr uint8_t kType = 19;
   uint32_t number = 0;             // the library's own count
-  std::vector<Lineage> in_doubt;   // of which it has something left; only the first Seals::kLatest count
+  std::vector<Lineage> in_doubt;   // of which it has something left; only the first Seals::kMost count
   std::vector<ClaimSpool> claims;  // Not sent: the server fills in those of the other instances.
   static void Fields(auto& self, auto&& visit) { visit(self.number, Appended(self.in_doubt)); }
 };

@@ -18,7 +18,7 @@ struct Seal {
     uint32_t read = 0;            // how many are of the first kind
     LogStamp reach;               // If those that can be read fall short of this, something is missing.
     DeliveryNumber offered;       // see KeptLineage
-    Owners owners;                // likewise; only the latest seals keep them
+    Owners owners;                // likewise; a released seal keeps them only while it is among the latest
     bool is_empty = false;        // They have nothing to give.
 
     std::span<const SpoolId> to_be_read() const { return std::span(spools).first(read); }
@@ -56,7 +56,9 @@ struct Seal {
 // The seals that a lineage knows. They outlast their spools, since a machine may return with a copy at any time.
 class Seals {
  public:
-  // A library asks only about the lineage that it last served, and remembers no more than this many.
+  // The pair keeps so many, and a library remembers as many lineages, since each may have a spool.
+  static constexpr size_t kMost = 1024;
+  // A library that has slept is still told of so many whose spools are all released.
   static constexpr size_t kLatest = 16;
 
   // The first seal of a lineage holds, and changes only as it is released.
@@ -69,7 +71,7 @@ class Seals {
     std::erase_if(all_, [&](const Seal& known) { return known.lineage == seal.lineage; });
     if (all_.size() == kMost) all_.erase(std::ranges::min_element(all_, {}, Age));
     all_.push_back(seal);
-    if (all_.size() > kLatest) {
+    if (all_.size() > kLatest && all_[all_.size() - kLatest - 1].is_released) {
       for (Seal::Share& share : all_[all_.size() - kLatest - 1].shares) share.owners = {};
     }
     has_unreleased_ = !std::ranges::all_of(all_, &Seal::is_released);
@@ -84,8 +86,6 @@ class Seals {
   uint64_t changes() const { return changes_; }
 
  private:
-  static constexpr size_t kMost = 1024;
-
   // The least goes first.
   static std::pair<bool, Epoch> Age(const Seal& seal) { return {!seal.is_released, seal.lineage.first_epoch}; }
 

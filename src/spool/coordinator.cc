@@ -242,15 +242,15 @@ bool Coordinator::Advance(Asked& asked, const frame::AskKept& question, const Si
     if (claim.is_announced) kept.being_read.push_back(*claim.lineage);
   }
   const auto has_more_than_marks = [](const auto& names) { return names->size() > names->spools.size(); };
-  for (const mailbox::Seal& seal : LatestOf(seals_)) {
+  for (const mailbox::Seal& seal : seals_.all()) {
     const mailbox::Seal::Share* const share = seal.Find(asked.application);
-    if (share == nullptr) continue;
+    if (share == nullptr || (seal.is_released && &seal < LatestOf(seals_).data())) continue;
     const bool has_releases =
         releases != nullptr && std::ranges::any_of(releases->Of(asked.application, seal.lineage), has_more_than_marks);
     kept.lineages.push_back({seal.lineage, share->offered, share->owners, /*is_sealed=*/true,
                              /*was_read=*/!share->is_empty && (seal.is_released || has_releases), seal.is_released});
   }
-  const auto in_doubt = std::span(question.in_doubt).first(std::min(question.in_doubt.size(), seals_.kLatest));
+  const auto in_doubt = std::span(question.in_doubt).first(std::min(question.in_doubt.size(), mailbox::Seals::kMost));
   if (releases != nullptr) kept.released = ReleasedOf(*releases, asked.application, in_doubt);
   for (const auto& [application, lineage] : unsealed_) {
     if (application == asked.application) kept.lineages.push_back(lineage);

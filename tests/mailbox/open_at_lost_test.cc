@@ -58,6 +58,36 @@ TEST_P(NoticeAtLost, ThatIsCommittedAheadOfTheLostDoesNotComeAgain) {
   EXPECT_THAT(Read(), Not(Contains(HasSubstr("charge"))));
 }
 
+// Each later lineage leaves a send of its own.
+TEST_F(Spools, NoticesComeOnceThoughFortyLineagesEndBeforeTheFirstIsSealed) {
+  Lines events, due = {"accepted"};
+  const auto take = [&](const Lines& more) { events.insert(events.end(), more.begin(), more.end()); };
+  std::vector<std::pair<Lineage, Bytes>> copies = {{kFirst, a().replica->log}};
+  b().more_to_come = true;
+  ColdStart();
+  for (Lineage living = kSecond; copies.size() < 40;) {
+    const AssociationId link = b().replica->Open();
+    for (int turn = 0; turn < 4; ++turn, Run(400ms)) take(application->Drain());
+    ASSERT_EQ(application->Send(link, due.emplace_back(fmt::format("send {}.", copies.size()))), Status::kOk);
+    Run();
+    copies.emplace_back(living, b().replica->log);
+    Reboot(1);
+    b().former = std::exchange(living, {.cluster_id = 1, .first_epoch = epoch = epoch.next()});
+    b().Serve(now, living, epoch);
+    b().more_to_come = true;
+    Run(1s);
+  }
+  Together([&] {
+    for (const auto& [lineage, log] : copies) b().Spool(now, lineage, lineage.first_epoch, log, /*exact=*/true);
+  });
+  for (size_t round = 0; round < 2 * copies.size(); ++round, Run(300ms)) {
+    take(application->Drain());
+    take(Read());
+    if (status == Status::kEndOfSpool) Release();
+  }
+  for (const std::string& text : due) EXPECT_THAT(events, Contains(HasSubstr("unknown " + text)).Times(1)) << text;
+}
+
 TEST_F(Lineages, OrderThatHasNoAnswerAtLostIsCancelled) {
   Begin();
   const auto connect = [&](uint64_t context) {

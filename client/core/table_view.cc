@@ -109,8 +109,11 @@ void TableView::OnCommit(RequestNumber number, ByteView changes) {
   }
 }
 
+// A worker's room is its share of what is free. A commit that exceeds that by itself may use all, or it would never
+// fit.
 bool TableView::HasRoomFor(ByteView changes) const {
   const size_t charge = mailbox::ChangesMeasured(changes).charge;
+  if (uncounted_charge_ == 0 && charge <= room_ * share_.seats) return true;
   return charge == 0 || uncounted_charge_ + charge <= room_;
 }
 

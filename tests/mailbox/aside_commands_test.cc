@@ -28,6 +28,18 @@ class MailboxCommands : public Site {
   }
 };
 
+TEST_F(MailboxCommands, AMailboxIsFreshUntilItsApplicationCommitsThoughAMessageWasSkipped) {
+  Orphan(Link(5000, 2905));
+  for (const bool is_fresh : {true, false}) {
+    Application& application = Start({.auto_commit = false});
+    Run(1s);
+    EXPECT_EQ(std::get<client::Resumed>(application.Take().at(0).what).fresh, is_fresh);
+    ASSERT_EQ(application.Commit({}, "state"), client::Status::kOk);
+    Run();
+    Kill(application);
+  }
+}
+
 TEST_F(MailboxCommands, AMessageIsNotFedOnAnotherServicesLink) {
   Link(5000, 3868);
   EXPECT_NE(queue().FeedBack(Orphan(Link(5000, 2905))), std::nullopt);

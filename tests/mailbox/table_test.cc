@@ -219,6 +219,16 @@ TEST_F(Tables, FullOneRefusesPutsAndTakesDeletions) {
   EXPECT_TRUE(first.Commit(PutMany(firsts, 0, 10, 1000)));
 }
 
+TEST_F(Tables, CommitThatExceedsAWorkersShareFitsIfThatMuchIsFree) {
+  a().config.table_memory["app"] = kMiB;
+  Settle();
+  ASSERT_TRUE(first.Commit(PutMany(firsts, 0, 700, 1000)));
+  EXPECT_EQ(first.Commit(PutMany(firsts, 700, 700, 1000)).status, Status::kTableFull);
+  Settle();
+  EXPECT_EQ(first.Commit(PutMany(firsts, 700, 700, 1000)).status, Status::kTableFull);
+  EXPECT_EQ(first.copy.size(), 700);
+}
+
 TEST_F(Tables, CommitThatMeetsAMuchLowerLimitIsDroppedWhole) {
   a().config.table_memory["app"] = kMiB;
   ASSERT_TRUE(first.Commit(PutMany(firsts, 0, 3000, 1000)));

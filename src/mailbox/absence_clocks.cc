@@ -18,6 +18,11 @@ void AbsenceClocks::Count(const std::set<std::string>& unheard, Duration step) {
   absences_ = std::move(absences);
 }
 
+void AbsenceClocks::Inherit(const std::set<std::string>& finished) {
+  finished_.insert(finished.begin(), finished.end());
+  std::erase_if(absences_, [&](const auto& each) { return !Judge(each.first, unheard_for_.at(each.first)); });
+}
+
 void AbsenceClocks::OnHeard(const std::string& application) {
   unheard_for_.erase(application);
   absences_.erase(application);

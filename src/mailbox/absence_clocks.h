@@ -25,10 +25,12 @@ class AbsenceClocks {
 
   void OnAtWork(const std::string& application) { finished_.erase(application); }
   void OnFinished(const std::string& application) { finished_.insert(application); }
+  void Inherit(const std::set<std::string>& finished);  // as the log has them
   // Neither gateway hears these, and `step` counts against them. All others are present.
   void Count(const std::set<std::string>& unheard, Duration step);
   void OnHeard(const std::string& application);
 
+  const std::set<std::string>& finished() const { return finished_; }
   const sctp::Absences& absences() const { return absences_; }
 
  private:

@@ -192,6 +192,14 @@ struct Overtaken {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.after, self.by); }
 };
 
+// From FormatLevel::k3_1. Whether the application has finished in order, with no instance at work since.
+struct Finished {
+  static constexpr uint8_t kType = 121;
+  std::string application;
+  bool has_finished = true;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.has_finished); }
+};
+
 // Only in snapshots.
 struct PositionRestated {
   static constexpr uint8_t kType = 70;
@@ -224,7 +232,7 @@ using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, Posi
                           Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
                           Restated<Answered>, Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed, Overtaken,
                           SpoolReleased, ReleasesSettled, ReleasePartStored, ReleasesForgotten, ReleasePieceRestated,
-                          TableChanged, TableRestated>;
+                          TableChanged, TableRestated, Finished>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

@@ -434,6 +434,7 @@ bool Server::ReviewDisputes() {
 
 void Server::Serve(Instant now, Service service) {
   if (stepped_aside_from_ == service.lineage) stepped_aside_from_.reset();
+  absences_.Inherit(service.store.finished());
   ChangeTerm(now, &service);
 }
 
@@ -510,7 +511,22 @@ void Server::AnnounceToAll() {
   for (const auto& [id, connection] : connections_) Announce(*connection);
 }
 
+// So that a process that has not heard it gives the application as long for its restart.
+void Server::RecordWhoHasFinished() {
+  const Service& service = serving_->service;
+  if (service.store.finished() == absences_.finished() || service.recorder.format() < FormatLevel::k3_1) return;
+  std::set<std::string> finished = absences_.finished();
+  for (const auto& [id, connection] : connections_) {
+    if (connection->occupation == frame::Occupation::kAtWork) finished.erase(connection->application);
+  }
+  std::vector<std::string> changed;
+  std::ranges::set_symmetric_difference(finished, service.store.finished(), std::back_inserter(changed));
+  for (const std::string& application : changed)
+    service.recorder.Record(Finished{application, finished.contains(application)});
+}
+
 Instant Server::Flush(Instant now) {
+  if (serving_) RecordWhoHasFinished();
   if (serving_) serving_->service.engine.SetAbsences(now, absences_.absences());
   const bool lacked_lease = std::exchange(lacks_lease_, serving_ && !outbox_.has_lease());
   if (lacks_lease_ && !lacked_lease) AnnounceToAll();

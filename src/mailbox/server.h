@@ -115,6 +115,7 @@ class Server {
   void Look(Instant now);
   void Announce(const Connection& connection);
   void AnnounceToAll();
+  void RecordWhoHasFinished();
   void FreeReplicatedCommits();
   Instant KeepOrdersFair(Instant now);
   void ChangeTerm(Instant now, const Service* service);

@@ -9,6 +9,7 @@ constexpr size_t kStepSize = 64 * kKiB;
 
 Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
     : store_(store), out_(out), reuser_(reuser) {
+  for (const std::string& application : store.finished()) out.Record(Finished{application});
   for (const auto& [application, mailbox] : store.mailboxes()) {
     out.Record(PositionRestated{application, mailbox.position()});
     const sctp::QueueName queue{.application = application};

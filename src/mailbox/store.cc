@@ -166,6 +166,12 @@ bool Store::Change(const FedBack& fact) {
   return true;
 }
 
+bool Store::Change(const Finished& fact) {
+  finished_.erase(fact.application);
+  if (fact.has_finished) finished_.insert(fact.application);
+  return true;
+}
+
 bool Store::Change(const PositionRestated& fact) {
   if (!IsSane(fact.position)) return false;
   mailboxes_.try_emplace(fact.application, *associations_, fact.position);

@@ -55,6 +55,7 @@ class Store : public sctp::User {
   // either the checkpoints, if that took effect, or else the messages.
   void SettleCommits(uint64_t index);
   bool has_undone_commits() const { return has_undone_commits_; }
+  const std::set<std::string>& finished() const { return finished_; }
   const Releases& releases() const { return releases_; }
   void RestateReleases(ReleasesImage image) { releases_.Restate(std::move(image)); }  // at the end of a snapshot
   const std::map<std::string, Table, std::less<>>& tables() const { return tables_; }
@@ -79,7 +80,7 @@ class Store : public sctp::User {
                        sctp::Answer answer) override;
 
   friend bool operator==(const Store& a, const Store& b) {
-    return a.mailboxes_ == b.mailboxes_ && a.tables_ == b.tables_;
+    return a.mailboxes_ == b.mailboxes_ && a.tables_ == b.tables_ && a.finished_ == b.finished_;
   }
 
  private:
@@ -104,6 +105,7 @@ class Store : public sctp::User {
   bool Change(const Returned& fact);
   bool Change(const FedBack& fact);
   bool Change(const Overtaken& fact) { return Find(fact.application) && Open(fact.application).Reorder(fact); }
+  bool Change(const Finished& fact);
   bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);
   bool Change(const TableChanged& fact);
@@ -125,6 +127,7 @@ class Store : public sctp::User {
   size_t commits_freed_ = 0;
   uint64_t last_stamp_ = 0;
   bool has_undone_commits_ = false;
+  std::set<std::string> finished_;
   Releases releases_;
   std::map<std::string, Table, std::less<>> tables_;  // None is ever removed.
   ConfirmationWatcher watcher_;

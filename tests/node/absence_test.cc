@@ -146,6 +146,22 @@ TEST_F(NgapApplication, HasAMinuteMoreForARestartOnceItHasFinishedInOrder) {
   ExpectToldAfter(34s);
 }
 
+TEST_F(NgapApplication, HasThatMinuteUnderAPrimaryThatHasStartedSince) {
+  Begin();
+  Say({.occupation = frame::Occupation::kAtRest, .has_finished = true});
+  Run(100ms);
+  pair_.Kill(Side::kB);
+  Run(1s);
+  pair_.Start(Side::kB);
+  Run(10s);
+  ASSERT_EQ(pair_.Switchover(Side::kA), std::nullopt);
+  Run(40s);
+  ASSERT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_FALSE(is_told_);
+  Run(20s);
+  EXPECT_TRUE(is_told_);
+}
+
 TEST_F(NgapApplication, SoHasOneWhoseLibraryShowsThatOnlyByComingToRest) {
   Begin();
   Say({.occupation = frame::Occupation::kAtWork});

@@ -10,6 +10,7 @@
 #include "host/arbiter/arbiter.h"
 #include "host/config/objections.h"
 #include "host/config/parts.h"
+#include "host/daemon/ownership.h"
 #include "host/kernel/inspection.h"
 #include "host/kernel/leftovers.h"
 #include "host/spare/repertoire.h"
@@ -101,6 +102,7 @@ std::vector<std::string> ObjectionsToOtherPairs(const host::Config& config) {
 Outcome Check(const host::Config& config) {
   std::vector<std::string> objections = host::ObjectionsTo(config, std::chrono::system_clock::now());
   absl::Status status = host::Credentials::Of(config).status();
+  status.Update(host::CheckSide(config));
   if (!config.node.pair.single) status.Update(host::arbiter::Connect(host::ArbiterPart(config)).status());
   if (config.bgp && geteuid() == 0) status.Update(BirdConfiguration({&config, 1}, config.self().management).status());
   if (objections.empty() && !status.ok()) objections.emplace_back(status.message());

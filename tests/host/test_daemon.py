@@ -258,6 +258,20 @@ def test_maintenance_on_a_hung_disk_holds_up_no_other_command(pair):
     until(lambda: pair.status("b")["maintenance"] == "it hangs")
 
 
+@pytest.mark.parametrize(
+    "first, second, is_taken", [("berlin", "paris", True), ("paris", "berlin", False), ("b", "a", False)]
+)
+def test_nodes_may_be_renamed_only_so_that_they_keep_their_sides(pair, first, second, is_taken):
+    until((pair.folder / "b/state/side").exists)
+    pair.processes["b"].terminate()
+    pair.processes["b"].wait()
+    file, names = pair.folder / "b.toml", dict(a=first, b=second)
+    file.write_text(re.sub(r'(node = "|nodes\.)([ab])\b', lambda match: match[1] + names[match[2]], file.read_text()))
+    assert (pair.command("b", "check").returncode == 0) == is_taken
+    if not is_taken:
+        assert "sort as the old ones did" in pair.command("b", "run").stderr
+
+
 def test_second_process_on_the_same_folders_disturbs_nothing(pair):
     second = pair.command("a", "run")
     assert second.returncode == 1 and "another gateway is using" in second.stderr

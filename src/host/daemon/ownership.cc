@@ -17,6 +17,17 @@ namespace {
 constexpr char kPairFile[] = "pair";
 constexpr char kLonePairFile[] = "pair-without-mate";  // in its place, until a mate has been heard
 constexpr char kArbiterFile[] = "arbiter";
+constexpr char kSideFile[] = "side";
+
+std::string ReadSideNote(const Config& config) {
+  std::string note;
+  std::getline(std::ifstream(config.state_dir / kSideFile), note);
+  return note;
+}
+
+std::string SideNoteOf(const Config& config, Side side) {
+  return fmt::format("{} {}", side == Side::kA ? "first" : "second", config.self().management.ToString());
+}
 
 // A file that a power cut has left unfinished has no end of line, and says nothing.
 std::optional<std::string> ReadName(const std::filesystem::path& path) {
@@ -45,6 +56,20 @@ bool IsHere(const Machine& machine) {
 
 std::optional<std::string> ReadOwner(const std::filesystem::path& state_dir) { return ReadName(OwnerFile(state_dir)); }
 
+absl::Status CheckSide(const Config& config) {
+  if (config.node.pair.single || ReadSideNote(config) != SideNoteOf(config, Other(config.node.pair.side)))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("this machine's name has sorted {} its mate's so far, and the pair's state depends on that. Give the "
+                  "nodes names that sort as the old ones did. If the pair is to begin anew, remove {}",
+                  config.node.pair.side == Side::kA ? "after" : "before", (config.state_dir / kSideFile).string()));
+}
+
+absl::Status NoteSide(const Config& config) {
+  const std::string note = SideNoteOf(config, config.node.pair.side);
+  return ReadSideNote(config) == note ? absl::OkStatus() : ReplaceFile(config.state_dir / kSideFile, note + '\n');
+}
+
 absl::Status CheckOwnership(const Config& config) {
   if (const auto owner = ReadOwner(config.state_dir); owner && *owner != config.pair) {
     const std::string cure =
@@ -58,6 +83,7 @@ absl::Status CheckOwnership(const Config& config) {
         fmt::format("{} belongs to the pair {}, but the configuration says pair = \"{}\". {}",
                     config.state_dir.string(), *owner, config.pair, cure));
   }
+  if (absl::Status side = CheckSide(config); !side.ok()) return side;
   // With spares the record says whose the addresses are, and the gateway adds them.
   if (config.node.pair.single || config.spares || IsHere(config.self())) return absl::OkStatus();
   const Machine& self = config.self();
@@ -116,7 +142,7 @@ void ForgetOwnership(const std::filesystem::path& state_dir) {
   std::filesystem::remove(state_dir / kArbiterFile, never_written);
   RemoveUnusedWalFiles(state_dir);
   if (MayHoldMessages(state_dir)) return;
-  for (const char* file : {kPairFile, kLonePairFile, kBlocksFile})
+  for (const char* file : {kPairFile, kLonePairFile, kSideFile, kBlocksFile})
     std::filesystem::remove(state_dir / file, never_written);
 }
 

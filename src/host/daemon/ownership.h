@@ -9,6 +9,11 @@ namespace hitless::host {
 // It looks, and changes nothing.
 absl::Status CheckOwnership(const Config& config);
 
+// A node's side follows from the order of the two names. The record and the disks say which side has which copy, so a
+// machine must keep its side when the nodes are renamed. CheckOwnership includes this.
+absl::Status CheckSide(const Config& config);
+absl::Status NoteSide(const Config& config);  // once the mate has borne it out
+
 // A WAL or spools without a note are those of this pair under a former name. So are the retained reads beside them,
 // which it moves to the present name's folder. Call it while state_dir is locked, before that folder is used.
 absl::Status AdoptRetainedReads(const Config& config);
@@ -30,7 +35,8 @@ absl::Status WriteArbiterNote(const std::filesystem::path& state_dir, const Arbi
 // With a file of this name the operator says that no mate has a record anywhere. It counts for one start.
 inline constexpr char kAloneFile[] = "begin-alone";
 bool MayBeginAlone(const std::filesystem::path& state_dir);
-// Removes both notes, but for that of the pair while a WAL or a spool is there: no other pair may get those.
+// Removes the notes, but for those of the pair and the side while a WAL or a spool is there: no other pair may get
+// those.
 void ForgetOwnership(const std::filesystem::path& state_dir);
 
 }  // namespace hitless::host

@@ -1,6 +1,7 @@
 #include "host/packets/packet_ring.h"
 
 #include <poll.h>
+#include <sys/epoll.h>
 
 #include <numeric>
 #include <thread>
@@ -92,6 +93,26 @@ TEST_P(Rings, EachPacketComesOnceInTheQueueOfItsFirstChunk) {
     EXPECT_EQ(Arrivals(PacketQueue::kCookies, 1), std::vector<Bytes>{cookie});
     EXPECT_EQ(Arrivals(PacketQueue::kInits, 1), std::vector<Bytes>{init});
   }
+}
+
+TEST_P(Rings, WakeNobodyUntilTheyAreWatchedAgain) {
+  OpenBothEnds(Transport::kIp);
+  const PacketSource source = rings_->source(PacketQueue::kEstablished);
+  const FileDescriptor epoll(epoll_create1(0));
+  epoll_event event = {.events = EPOLLIN | EPOLLET};
+  ASSERT_EQ(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, source.descriptor, &event), 0);
+  const auto next_packet_wakes = [&](int within_ms) {
+    Send(PacketOf(ChunkType::kData));
+    const bool woke = epoll_wait(epoll.get(), &event, 1, within_ms) == 1;
+    EXPECT_TRUE(Eventually([&] { return source.read(space_, [](auto) {}) == 1; }));
+    return woke;
+  };
+  EXPECT_TRUE(next_packet_wakes(5000));
+  source.set_watched(false);
+  EXPECT_FALSE(next_packet_wakes(50));
+  EXPECT_FALSE(next_packet_wakes(50));
+  source.set_watched(true);
+  EXPECT_TRUE(next_packet_wakes(5000));
 }
 
 // The largest come in fragments. Together they go round the smallest ring twice.

@@ -38,9 +38,12 @@ void Intake::SetMode(Mode mode) {
   if (reader_ && (mode != Mode::kOffloaded || reader_->is_stopped())) {
     if (!reader_->Stop()) return;
     reader_.reset();
+    source_.set_watched(true);
   }
-  if (mode == Mode::kOffloaded && !reader_)
+  if (mode == Mode::kOffloaded && !reader_) {
+    source_.set_watched(false);
     reader_.emplace(pool_, kPatienceOfReading, [this] { return ReadForLoop(); }).Wake();
+  }
   const bool is_behind = mode_ != Mode::kOffloaded && left_since_ != kNever;
   if (mode == Mode::kPolled && is_behind) mode = Mode::kWatched;
   if (std::exchange(mode_, mode) == mode) return;

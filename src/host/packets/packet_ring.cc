@@ -47,14 +47,24 @@ PacketRing::~PacketRing() {
 
 PacketSource PacketRing::source() {
   return {descriptor_, [this](ReceiveSpace&, const PacketHandler& handler) { return Read(handler); },
-          [this] { return Now() - latest_arrival_; }};
+          [this] { return Now() - latest_arrival_; },
+          [this](bool watched) {
+            watched_ = watched;
+            FreeWhatWasRead();
+          }};
+}
+
+// For a reader that has caught up, the kernel interrupts its own core at the next packet. So one that needs no wake-up
+// never seems to have.
+void PacketRing::FreeWhatWasRead() {
+  std::atomic_ref(*read_position_).store(watched_ || position_ == 0 ? position_ : position_ - BPF_RINGBUF_HDR_SZ);
 }
 
 // The layout is that of the kernel's Documentation/bpf/ringbuf.rst. libbpf would hand over one entry at a time.
 size_t PacketRing::Read(const PacketHandler& handler) {
   uint8_t* const entries = reinterpret_cast<uint8_t*>(write_position_) + PageSize();
   const uint64_t end = std::atomic_ref(*write_position_).load(std::memory_order_acquire);
-  uint64_t position = std::atomic_ref(*read_position_).load(std::memory_order_relaxed);
+  uint64_t position = position_;
   std::array<sctp::Datagram, ReceiveSpace::kSlots> datagrams;
   size_t count = 0;
   const RingEntry* entry = nullptr;
@@ -75,7 +85,8 @@ size_t PacketRing::Read(const PacketHandler& handler) {
   if (!entry) return 0;
   latest_arrival_ = Instant(Duration(entry->arrived_at)) + clock_offset_;
   handler(std::span(datagrams).first(count));
-  std::atomic_ref(*read_position_).store(position);
+  position_ = position;
+  FreeWhatWasRead();
   return count;
 }
 

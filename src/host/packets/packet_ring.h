@@ -24,11 +24,14 @@ class PacketRing {
   PacketRing(int descriptor, size_t size) : descriptor_(descriptor), size_(size) {}
 
   size_t Read(const PacketHandler& handler);
+  void FreeWhatWasRead();
 
   const int descriptor_;
   const size_t size_;
   const Duration clock_offset_ = MonotonicClockOffset();
-  uint64_t* read_position_ = nullptr;
+  uint64_t position_ = 0;  // of the next entry
+  bool watched_ = true;
+  uint64_t* read_position_ = nullptr;   // as the kernel knows it
   uint64_t* write_position_ = nullptr;  // A page after it come the entries.
   Instant latest_arrival_;
 };

@@ -49,6 +49,8 @@ struct PacketSource {
   std::function<size_t(ReceiveSpace&, const PacketHandler&)> read;
   // How long ago the packet arrived that was read last.
   std::function<Duration()> age_of_latest;
+  // While nobody watches the descriptor it means nothing, which spares the kernel the wake-ups.
+  std::function<void(bool)> set_watched = [](bool) {};
 };
 
 }  // namespace hitless::host

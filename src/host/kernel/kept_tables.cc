@@ -91,9 +91,12 @@ KeptTables::KeptTables(OutputRules rules, EventLog& log) : rules_(std::move(rule
 
 absl::StatusOr<std::unique_ptr<KeptTables>> KeptTables::Install(OutputRules rules, EventLog& log) {
   std::unique_ptr<KeptTables> kept(new KeptTables(std::move(rules), log));
-  if (absl::Status status = kept->Write(kept->rules_.table, ""); !status.ok()) return status;
   // The name is new each time, since a process that is still ending would have the last one.
-  if (!kept->Write(fmt::format("hitless_held_{:x}", RandomNumber()), "flags owner;").ok()) {
+  const bool is_held = kept->Write(fmt::format("hitless_held_{:x}", RandomNumber()), "flags owner;").ok();
+  // Each copy costs every packet that arrives, and nobody reads those once this process has ended.
+  if (is_held) kept->rules_.after_tracking.clear();
+  if (absl::Status status = kept->Write(kept->rules_.table, ""); !status.ok()) return status;
+  if (!is_held) {
     log.Write(Severity::kWarning, "rules_not_held",
               "This kernel refuses a table with an owner, which came with Linux 5.12. A firewall's flush will remove "
               "the nftables rules for a moment.");

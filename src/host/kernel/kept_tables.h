@@ -41,7 +41,7 @@ class KeptTables {
   absl::Status Write(const std::string& table, const char* flags);
   Instant PutBack(Instant now);
 
-  const OutputRules rules_;
+  OutputRules rules_;  // of the ordinary table, once it is installed
   EventLog& log_;
   // Its socket is the owner. libnftables ends the process if it cannot open one, so it is opened only once.
   const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> nft_;

@@ -32,7 +32,7 @@ constexpr char kBfdSourcePort[] = "udp dport 3784 udp sport < 49152 udp sport se
 // An association moves between the machines, so each one's connection tracking sees only part of it, and calls the rest
 // invalid. This makes such a packet untracked, so that the firewall judges it by its addresses and ports. It leaves a
 // packet that has a connection as it is. Unlike a test of the state, it does not turn tracking on.
-constexpr char kUntrackInvalid[] = "{} daddr {} meta l4proto sctp notrack\n";
+constexpr char kUntrackInvalid[] = "{} daddr {} meta l4proto sctp notrack accept\n";
 
 // Linux answers ARP for any of its addresses on any interface, and the fence is only on those that are named.
 constexpr char kArpElsewhere[] = "arp operation reply arp saddr ip {{ {} }} oifname != {{ \"{}\" }} counter drop\n";

@@ -86,7 +86,8 @@ bool Egress::SendSacksByMate(const sctp::PacketList& sacks) {
 // shadowing the standby has every packet to read, and takes a SACK for a sign that we cannot hear its peer.
 bool Egress::MateSendsSacks() const {
   if (!MateServes() || context_.mate.format() < FormatLevel::k3_1 || context_.steering.shadows()) return false;
-  return context_.mate.node_status().keeps_up && context_.verdict.in_sync() && !WasLinkTheLimit() &&
+  const bool link_has_room = context_.load.bottleneck() != flow::Bottleneck::kLink && mate_->HasRoomForPackets();
+  return link_has_room && context_.mate.node_status().keeps_up && context_.verdict.in_sync() &&
          context_.verdict.ReachesAllPeers(Other(context_.config.pair.side));
 }
 
@@ -100,11 +101,8 @@ bool Egress::MaySendAsMate() const {
 
 // The log needs all of a link that has lately been the limit, and with adoption the packets can do without it.
 bool Egress::SparesLink() const {
-  return context_.config.pair.adoption && mate_ && ReachesPeers() && WasLinkTheLimit();
-}
-
-bool Egress::WasLinkTheLimit() const {
   constexpr Duration kLately = 10s;
+  if (!context_.config.pair.adoption || !mate_ || !ReachesPeers()) return false;
   const flow::LinkGauge& link = mate_->link_gauge();
   return link.pressed_for() > 0s || context_.watch.AwakeSince(link.lasted_until()) < kLately;
 }

@@ -41,7 +41,6 @@ class Egress {
   bool SendByMate(const sctp::Datagram& datagram);
   bool SendSacksByMate(const sctp::PacketList& sacks);
   bool ReachesPeers() const;
-  bool WasLinkTheLimit() const;
   bool SparesLink() const;
   bool MaySendAsMate() const;
 

@@ -72,7 +72,7 @@ void Shards::Sink::Join() {
   for_earlier_turns_.clear();
   const SharedBytes bytes = listed_bytes_.Take();
   // A routine SACK is the last that its association makes in a turn, and must not overtake an earlier one.
-  std::ranges::partition(lists_, [](const auto& list) { return !list->may_wait; });
+  std::stable_partition(lists_.begin(), lists_.end(), [](const auto& list) { return !list->may_wait; });
   for (auto& list : lists_) {
     list->bytes = bytes;
     gate_.HoldList(std::move(list));

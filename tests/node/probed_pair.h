@@ -58,11 +58,12 @@ class ProbedPair {
     pair.FromPeer(primary(), peers_[pair.peer].tag, {sim::ChunkType::kAbort, 0, {}});
   }
   // With the peer that was added last.
-  void AddAssociation(Side dialled) {
+  // Returns its port and its tag.
+  std::pair<uint16_t, uint32_t> AddAssociation(Side dialled) {
     pair.peer = peers_.rbegin()->first;
     const uint16_t first_port = std::exchange(pair.peer_port, pair.peer_port + 1 + more_tags_.size());
-    more_tags_[pair.peer_port] = pair.Open(dialled).value();
-    pair.peer_port = first_port;
+    const uint32_t tag = more_tags_[pair.peer_port] = pair.Open(dialled).value();
+    return {std::exchange(pair.peer_port, first_port), tag};
   }
   void Run(Duration duration) {
     for (; duration > 0s; duration -= pair.tick) {

@@ -18,7 +18,7 @@ const Path& CheapestInPlaceOf(const Paths& paths, const Path& chosen, ReplyPath:
     const Path& best = paths.Best();
     return &best == &chosen || will_do(best) ? best : chosen;
   }
-  if (saving == ReplyPath::Saving::kByMate && paths.steady() && paths.IsOwn(chosen)) {
+  if (saving == ReplyPath::Saving::kByMate && paths.IsOwn(chosen)) {
     for (const Path& path : paths.all()) {
       if (!paths.IsOwn(path) && will_do(path)) return path;
     }

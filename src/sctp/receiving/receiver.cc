@@ -144,7 +144,13 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
   if (parked_ && parked_->deadline() <= context_.now) return WriteSack(bundler);
   if (BrakesSack()) return;
   if (sack_due_ && !data_follows && DelaysSack()) return;
-  if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
+  if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler, SavingOfSack(data_follows));
+}
+
+ReplyPath::Saving Receiver::SavingOfSack(bool data_follows) const {
+  using enum ReplyPath::Saving;
+  if (data_follows) return kWithData;
+  return context_.common.mate_sends_sacks && IsSackRoutine() ? kByMate : kNone;
 }
 
 bool Receiver::DelaysSack() {
@@ -181,10 +187,10 @@ wire::Sack Receiver::MakeSack() {
   return sack;
 }
 
-void Receiver::WriteSack(Bundler& bundler) {
+void Receiver::WriteSack(Bundler& bundler, ReplyPath::Saving saving) {
   const ReceivedTsns& received = tcb_.inbound.received;
   const wire::Sack sack = MakeSack();
-  const Path& path = reply_path_.Take(paths_, context_.now);
+  const Path& path = reply_path_.Take(paths_, context_.now, saving);
   if (parked_ && !StaysParked(sack.window)) parked_.reset();
   parked_ ? WriteWithParkedProbe(bundler, paths_.RouteOf(path), sack)
           : sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));

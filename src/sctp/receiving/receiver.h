@@ -73,7 +73,8 @@ class Receiver {
   bool StaysParked(uint32_t window) const;
   void OnCopyOfParkedProbe();
   wire::Sack MakeSack();
-  void WriteSack(Bundler& bundler);
+  void WriteSack(Bundler& bundler, ReplyPath::Saving saving = ReplyPath::Saving::kNone);
+  ReplyPath::Saving SavingOfSack(bool data_follows) const;
   void WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::Sack sack);
   bool HidesNewestChunk() const;
   bool IsSackRoutine() const;

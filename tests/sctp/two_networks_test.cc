@@ -120,6 +120,22 @@ TEST_F(TwoNetworks, DataFollowsAClosingPeerToTheOtherNetworkBeforeItsTimeout) {
   EXPECT_EQ(PathOf(kData), Ends(kA2, kP2));
 }
 
+// With adoption, the paths from the side of the handshake are forgiven one error each.
+TEST_F(TwoNetworks, DataFollowsAClosingPeerAwayFromEveryUsualPath) {
+  gateway.HandOver({.addresses_move = true});
+  gateway.HandOver({.addresses_move = true});
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  gateway.sent.insert(gateway.sent.end(), peer.taken.begin(), peer.taken.end());
+  Live(10s, [](const Route&) { return true; });
+  Send(1);
+  EXPECT_EQ(PathOf(kData), Ends(kA1, kP1));
+  peer.route = {kB2, kP2, 9899};
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  Live(20ms, [](const Route& route) { return route.local == kB2 && route.remote == kP2; });
+  EXPECT_EQ(PathOf(kData), Ends(kB2, kP2));
+}
+
 TEST_F(TwoNetworks, DataDoesNotFollowAClosingPeerToAnAddressThatDoesNotAnswer) {
   ConnectAndLearn();
   Send(1);

@@ -228,7 +228,8 @@ bool Paths::OnRejected(Path& path, bool through_mate) {
 }
 
 void Paths::Prefer(const Path& path) {
-  for (size_t left = 0; left < paths_.size() && &Best() != &path; ++left) CountAgainst(Best());
+  constexpr size_t kMostForEach = 2;  // The first may be forgiven.
+  for (size_t left = kMostForEach * paths_.size(); left > 0 && &Best() != &path; --left) CountAgainst(Best());
 }
 
 void Paths::OnPeerSilent() {

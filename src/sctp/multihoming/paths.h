@@ -114,7 +114,7 @@ class Paths {
   // A host has answered a packet on this path by saying that it knows no such association. That may be a NAT, or a
   // stranger at an address that the peer has listed. Returns whether it must be the peer itself.
   bool OnRejected(Path& path, bool through_mate);
-  // Counts an error against each path that ranks before this one, until that answers again.
+  // Counts errors against each path that ranks before this one, until that answers again.
   void Prefer(const Path& path);
   // Something hints that the path is not as we think. It gets a heartbeat, unless it has just had one.
   void Suspect(Path& path, Path::Suspicion suspicion);

@@ -138,6 +138,29 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   on_closed_(id);
 }
 
+void AssociationTable::ClosePaced(const Tcb& tcb, const Ending& ending) {
+  pace_.Charge(common_.now, WorkPace::OfClosing(tcb));
+  Close(tcb, ending);
+}
+
+// Thousands time out together when a network fails. Any other ending has come with a packet, which the node has paced.
+void AssociationTable::OnEnding(const Tcb& tcb, const Ending& ending) {
+  if (ending.reason != CloseReason::kPeerUnreachable) return Close(tcb, ending);
+  if (pace_.due_at() <= common_.now) return ClosePaced(tcb, ending);
+  timed_out_.emplace(tcb.id, ending);
+}
+
+// A peer that has answered meanwhile keeps its association.
+Instant AssociationTable::CloseTimedOut() {
+  if (timed_out_.empty() || pace_.due_at() > common_.now) return timed_out_.empty() ? kNever : pace_.due_at();
+  while (!timed_out_.empty() && pace_.due_at() <= common_.now) {
+    const auto first = timed_out_.extract(timed_out_.begin());
+    const Association* const association = Find(first.key());
+    if (association && association->paths().peer_unreachable()) ClosePaced(association->tcb(), first.mapped());
+  }
+  return common_.now;  // The user has been flushed already.
+}
+
 void AssociationTable::Report(const Tcb& tcb, const Ending& ending) const {
   Counters& counters = context().counters;
   if (!tcb.is_up()) {
@@ -180,7 +203,8 @@ Instant AssociationTable::Flush(Duration linger) {
   } else {
     for (const auto& shard : shards_) shard->Flush(linger);
   }
-  Instant deadline = LendMemory();
+  Instant deadline = CloseTimedOut();
+  deadline = std::min(deadline, LendMemory());
   for (const auto& shard : shards_) deadline = std::min(deadline, shard->EndTurn(linger));
   return deadline;
 }

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <bitset>
 #include <functional>
 
+#include "sctp/context/work_pace.h"
 #include "sctp/shards/shard.h"
 
 namespace hitless::sctp {
@@ -32,7 +35,10 @@ class AssociationTable final : private Shard::Owner {
   void OnCookieAcknowledged(const Tcb& tcb) { ShardFor(tcb.id).OnCookieAcknowledged(tcb); }
   const Association* Find(AssociationId id) const { return ShardFor(id).Find(id); }
   // Ends an association, up or not, to which nothing has been dealt. The TCB is gone afterwards.
-  void Close(const Tcb& tcb, const Ending& ending) override;
+  void Close(const Tcb& tcb, const Ending& ending);
+  // The ends that we choose the time for keep to one pace. The second is for when the first has come.
+  Instant next_paced_close_at() const { return pace_.due_at(); }
+  void ClosePaced(const Tcb& tcb, const Ending& ending);
   // A handshake has broken an invariant as it read this packet. The association that the packet is for ends, if any.
   void OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault);
 
@@ -65,10 +71,12 @@ class AssociationTable final : private Shard::Owner {
 
   size_t IndexFor(AssociationId id) const { return store_.table().ShardOf(id, shards_.size()); }
   Shard& ShardFor(AssociationId id) const { return *shards_[IndexFor(id)]; }
+  void OnEnding(const Tcb& tcb, const Ending& ending) override;
   void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) override;
   void NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault);
   void Report(const Tcb& tcb, const Ending& ending) const;
-  // Returns when to be called again.
+  // These two return when to be called again.
+  Instant CloseTimedOut();
   Instant LendMemory();
   void RunForked(std::optional<Duration> linger);
 
@@ -79,6 +87,8 @@ class AssociationTable final : private Shard::Owner {
   std::vector<std::unique_ptr<Shard>> shards_;
   Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
   std::optional<std::string> last_faulty_peer_;
+  WorkPace pace_;
+  absl::btree_map<AssociationId, Ending> timed_out_;  // that wait for the pace
   bool deals_ = false;
   Dealt dealt_;
   DealtPackets packets_;

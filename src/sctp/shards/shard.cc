@@ -10,7 +10,6 @@ namespace {
 // These keep a turn to about two milliseconds.
 constexpr size_t kPacketsPerTurn = 1024;
 constexpr size_t kAssociationsPerTurn = 2048;
-constexpr size_t kSendsReturnedPerTurn = 8192;
 
 // The least congestion window lets so much go at once.
 constexpr size_t kWorthItsOwnPackets = 3000;
@@ -34,7 +33,7 @@ bool Shard::Survives(const Tcb& tcb, auto&& work) {
     const AssertionsThrow scope(context_.config.contains_faults);
     const Outcome outcome = work();
     if (!outcome) return true;
-    context_.DoOnLoop(tcb.id, [this, &tcb, ending = *outcome] { owner_.Close(tcb, ending); });
+    context_.DoOnLoop(tcb.id, [this, &tcb, ending = *outcome] { owner_.OnEnding(tcb, ending); });
   } catch (const BrokenInvariant& fault) {
     context_.DoOnLoop(tcb.id, [this, &tcb, fault] { owner_.CloseAfterFault(tcb, fault); });
   }
@@ -233,7 +232,6 @@ void Shard::Flush(Duration linger) {
   EnqueueDelayedSends();
   const uint64_t& packets = context_.counters.packets_sent;
   const uint64_t packet_limit = packets + kPacketsPerTurn;
-  sends_returned_ = 0;
   size_t done = 0;
   const auto id_at = [&](size_t index) { return queue_[index - done].id; };
   const auto with_entry = [&](auto hint) {
@@ -246,7 +244,7 @@ void Shard::Flush(Duration linger) {
       [&](size_t) {
         FlushNext(linger, packet_limit);
         ++done;
-        return packets < packet_limit && sends_returned_ < kSendsReturnedPerTurn;
+        return packets < packet_limit;
       },
       [&](size_t index) { ExpectLookup(id_at(index)); }, with_entry([](const Entry& entry) { entry.Prefetch(); }),
       with_entry([](const Entry& entry) { entry.association.tcb().PrefetchForPacket(); }),
@@ -269,13 +267,11 @@ void Shard::FlushOne(Entry& entry, bool lingering) {
   entry.queued = false;
   entry.delayed_bytes = 0;
   const Tcb& tcb = entry.association.tcb();
-  const size_t sends = tcb.outbound.sends().size();
   const uint64_t messages = context_.counters.messages_received;
   if (Survives(tcb, [&] { return entry.association.Flush(); })) {
     Schedule(entry, lingering);
     told_user_ |= context_.counters.messages_received != messages;
   } else {
-    sends_returned_ += sends;
     told_user_ = true;
   }
 }

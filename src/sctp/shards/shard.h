@@ -20,7 +20,7 @@ class alignas(kCacheLine) Shard {
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual void Close(const Tcb& tcb, const Ending& ending) = 0;
+    virtual void OnEnding(const Tcb& tcb, const Ending& ending) = 0;
     virtual void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) = 0;
   };
 
@@ -167,8 +167,7 @@ class alignas(kCacheLine) Shard {
   uint32_t first_delayed_send_ = 0;             // the number of its first place
   std::vector<AssociationId> again_;  // had more to send than one turn allows, and so have no reason to linger
   Duration output_wait_{};
-  size_t sends_returned_ = 0;  // by this Flush
-  bool told_user_ = false;     // of anything, in this Flush
+  bool told_user_ = false;  // of anything, in this Flush
   // Of the latest COOKIE ACK of the associations whose ids fall on each. Another's is later, and so errs on the safe
   // side.
   std::vector<GateMark> cookie_ack_turns_ = std::vector<GateMark>(4096);

@@ -7,7 +7,7 @@ namespace hitless::sctp {
 void AbortSweep::Abort(const Tcb& tcb) {
   const absl::btree_set<AssociationId>& waiting = context_.store.to_abort();
   if (waiting.contains(tcb.id)) return;
-  const bool is_due = waiting.empty() && pace_.due_at() <= context_.now;
+  const bool is_due = waiting.empty() && IsDue();
   if (is_due || context_.recorder.format() < FormatLevel::k3_1) return Close(tcb);
   context_.recorder.Record(AbortOrdered{tcb.id});
 }
@@ -45,15 +45,14 @@ bool AbortSweep::CloseFirst(absl::FunctionRef<bool(const Tcb&)> is_in_the_way) {
 
 Instant AbortSweep::Step() {
   const absl::btree_set<AssociationId>& waiting = context_.store.to_abort();
-  if (!waiting.empty() && pace_.due_at() <= context_.now) association_table_.Settle();
-  while (!waiting.empty() && pace_.due_at() <= context_.now) Close(*context_.store.table().Find(*waiting.begin()));
-  return waiting.empty() ? kNever : pace_.due_at();
+  if (!waiting.empty() && IsDue()) association_table_.Settle();
+  while (!waiting.empty() && IsDue()) Close(*context_.store.table().Find(*waiting.begin()));
+  return waiting.empty() ? kNever : association_table_.next_paced_close_at();
 }
 
 void AbortSweep::Close(const Tcb& tcb) {
-  pace_.Charge(context_.now, WorkPace::OfClosing(tcb));
-  association_table_.Close(tcb, {CloseReason::kApplicationAborted, "the application aborted it",
-                                 Objection{wire::CauseCode::kUserInitiatedAbort}});
+  association_table_.ClosePaced(tcb, {CloseReason::kApplicationAborted, "the application aborted it",
+                                      Objection{wire::CauseCode::kUserInitiatedAbort}});
 }
 
 }  // namespace hitless::sctp

@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "sctp/context/work_pace.h"
 #include "sctp/shards/association_table.h"
 
 namespace hitless::sctp {
@@ -23,11 +22,11 @@ class AbortSweep {
 
  private:
   bool CloseFirst(absl::FunctionRef<bool(const Tcb&)> is_in_the_way);  // of those that wait
+  bool IsDue() const { return association_table_.next_paced_close_at() <= context_.now; }
   void Close(const Tcb& tcb);
 
   Context& context_;
   AssociationTable& association_table_;
-  WorkPace pace_;
 };
 
 }  // namespace hitless::sctp

@@ -165,10 +165,10 @@ Outcome SpoolList(const host::Config& config, Format format) {
                               : spool.at("exact")                 ? "exact"
                               : spool.value("provisional", false) ? "provisional"
                                                                   : "at least once";
-    table.push_back({Text(spool.at("id")), Text(spool.at("application")), Text(spool.at("lineage")),
-                     Text(spool.at("epoch")), Text(spool.at("messages")), Text(spool.at("sends")),
-                     SizeText(spool.at("file_size")), Text(spool.at("state")),
-                     spool.at("damaged") ? "DAMAGED" : sound});
+    table.push_back(
+        {Text(spool.at("id")), Text(spool.at("application")), Text(spool.at("lineage")), Text(spool.at("epoch")),
+         Text(spool.at("messages")) + (spool.value("table", false) ? "+table" : ""), Text(spool.at("sends")),
+         SizeText(spool.at("file_size")), Text(spool.at("state")), spool.at("damaged") ? "DAMAGED" : sound});
   }
   if (format == Format::kJson) {
     PrintJson(spools);

@@ -39,6 +39,7 @@ Status StatusOf(const Index& index, State state) {
           .damaged = index.shows_loss(),
           .is_empty = index.is_empty(),
           .unreleased = index.Unreleased(),
+          .has_table = index.HasUnreleasedTable(),
           .file_size = index.file_size,
           .wal_synced = index.label.wal_synced};
 }

@@ -117,7 +117,7 @@ std::optional<uint64_t> NumberIn(std::string_view name) {
 }  // namespace
 
 Index::Entry Index::Entry::Of(const mailbox::SpoolBlock& block, uint64_t offset) {
-  Entry entry{.count = {block.messages.size(), block.sends.size()}, .offset = offset};
+  Entry entry{.count = {block.messages.size(), block.sends.size()}, .offset = offset, .is_table = block.is_table()};
   if (!block.fragments.empty())
     entry.fragments = {block.association.tags(), {block.fragments.front().tsn, block.fragments.back().tsn}};
   return entry;
@@ -148,6 +148,11 @@ mailbox::SpoolCount Index::Unreleased() const {
     total.sends += sends - (released - std::min(released, messages));
   }
   return total;
+}
+
+bool Index::HasUnreleasedTable() const {
+  return std::any_of(blocks.lower_bound(cursor.before.block), blocks.end(),
+                     [](const auto& block) { return block.second.is_table; });
 }
 
 std::string ToString(SpoolId id) { return fmt::format("{:016x}", id.value); }

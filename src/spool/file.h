@@ -130,6 +130,7 @@ struct Index {
     mailbox::SpoolCount count;
     std::optional<mailbox::ReleasedNames::Range> fragments;
     uint64_t offset = 0;  // of its frame
+    bool is_table = false;
 
     static Entry Of(const mailbox::SpoolBlock& block, uint64_t offset = 0);
     bool is_checkpoint() const { return count.messages + count.sends == 0 && !fragments; }
@@ -161,6 +162,7 @@ struct Index {
   // The same for two copies of a spool exactly if the same parts of them can be read.
   SpoolDigest Edition() const;
   mailbox::SpoolCount Unreleased() const;
+  bool HasUnreleasedTable() const;
 };
 
 // The names under which the log says something of a whole spool.

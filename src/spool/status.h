@@ -24,6 +24,7 @@ struct Status {
   bool is_empty = false;  // It only says how far its copy had got, so no operator is told of it.
   bool is_late = false;   // see Disposal::IsLate
   mailbox::SpoolCount unreleased;
+  bool has_table = false;  // whose entries may be messages too, as those of a pool and of `hitless exec` are
   uint64_t file_size = 0;
   WalReach wal_synced;
 };

@@ -60,6 +60,19 @@ TEST_F(SeveralSpools, AreExportedOldestFirst) {
   EXPECT_EQ(Exported(), "abc");
 }
 
+TEST_F(SeveralSpools, AreListedWithTheirTables) {
+  const spool::Label label{.id = {1}, .application = "pool", .lineage = {1, {1}}, .epoch = {1}, .blocks = 1};
+  Bytes file = spool::FramesOf(label, {}).front();
+  spool::AppendFrame(file, label, {.number = 1, .checkpoint = Bytes(20)});
+  ASSERT_FALSE(host::DiskFolder(host::SpoolPath(folder_.path())).Append(spool::FileName(label.id), 0, file));
+  Add({2}, {}, "a");
+  testing::internal::CaptureStdout();
+  ASSERT_TRUE(SpoolList({.state_dir = folder_.path(), .run_dir = folder_.path()}, Format::kJson).ok());
+  const Json listed = Json::parse(testing::internal::GetCapturedStdout());
+  ASSERT_EQ(listed.size(), 2);
+  for (const Json& each : listed) EXPECT_EQ(each.value("table", false), each.at("application") == "pool");
+}
+
 TEST_F(SeveralSpools, OfAnotherPairAreNotExported) {
   Add({1}, {.index = 7}, "a");
   ASSERT_TRUE(host::NoteOwnership(folder_.path(), "another", /*has_heard_mate=*/true).ok());

@@ -18,6 +18,7 @@ nlohmann::ordered_json SpoolToJson(const spool::Status& spool) {
           {"late", spool.is_late},
           {"messages", spool.unreleased.messages},
           {"sends", spool.unreleased.sends},
+          {"table", spool.has_table},
           {"file_size", spool.file_size}};
 }
 

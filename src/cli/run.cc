@@ -105,6 +105,7 @@ Outcome Serve(const absl::StatusOr<host::Repertoire>& repertoire) {
 }  // namespace
 
 Outcome Run(const host::Config& config) {
+  if (const absl::Status restored = host::RestoreTraces(config); !restored.ok()) return host::AsLastWords(restored);
   if (config.spares) return Serve(host::Repertoire::Load(config, config.spares->other_pairs, config.spares->name));
   const absl::StatusOr<Ending> ending = RunGateway(config, PrepareProcess(config).get());
   if (!ending.ok()) return host::AsLastWords(ending.status());

@@ -3,6 +3,7 @@
 #include "host/daemon/ownership.h"
 #include "host/retained/hand_in.h"
 #include "scratch_folder.h"
+#include "spool/traces.h"
 
 namespace hitless::host {
 namespace {
@@ -42,6 +43,34 @@ TEST_F(RenamedPair, DoesNotGuessAmongSeveralFormerNames) {
   std::filesystem::create_directory(folder.path() / "retained-older");
   EXPECT_TRUE(absl::IsFailedPrecondition(AdoptRetainedReads(config)));
   EXPECT_FALSE(HasAdopted());
+}
+
+TEST(ReplacedMachine, CanBeCleanedForAnotherPairAndKeepsItsTraceForTheFirst) {
+  const ScratchFolder folder;
+  DiskFolder spools(SpoolPath(folder.path()));
+  const spool::Index trace = spool::TraceOf({.head = spool::Head{.origin = spool::Origin{.keepers = {{}}}}}).value();
+  const std::string name = spool::FileName(trace.label.id);
+  ASSERT_FALSE(spools.Append(name, 0, spool::FramesOf(trace.label, *trace.head).front()));
+  ASSERT_EQ(NoteOwnership(folder.path(), "first", /*has_heard_mate=*/true), absl::OkStatus());
+  const auto clean = [&] {
+    StowTraces(folder.path());
+    ForgetOwnership(folder.path());
+  };
+
+  folder.Write("spool/0000000000000001.spool", "");
+  clean();
+  EXPECT_EQ(ReadOwner(folder.path()), "first") << "that file may have messages";
+  std::filesystem::remove(SpoolPath(folder.path()) / "0000000000000001.spool");
+  clean();
+  EXPECT_EQ(ReadOwner(folder.path()), std::nullopt);
+  for (const char* const pair : {"second", "first"}) {
+    Config config;
+    config.pair = pair;
+    config.state_dir = folder.path();
+    ASSERT_EQ(RestoreTraces(config), absl::OkStatus());
+    EXPECT_EQ(exists(SpoolPath(folder.path()) / name), config.pair == "first");
+  }
+  EXPECT_EQ(ReadOwner(folder.path()), "first");
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "host/spool/disk_folder.h"
 #include "host/system/durable_file.h"
 #include "host/wal/wal_folder.h"
+#include "spool/traces.h"
 
 namespace hitless::host {
 namespace {
@@ -40,11 +41,19 @@ std::filesystem::path OwnerFile(const std::filesystem::path& state_dir) {
   return state_dir / (HasOwnershipNote(state_dir) ? kPairFile : kLonePairFile);
 }
 
+bool MayHaveWal(const std::filesystem::path& state_dir) {
+  const auto wal = WalFolder::Survey(state_dir);
+  return !wal.ok() || !wal->segments.empty() || !wal->unreadable.empty();
+}
+
 // Neither a WAL nor a spool names its pair. What cannot be listed may be either.
 bool MayHoldMessages(const std::filesystem::path& state_dir) {
-  const auto wal = WalFolder::Survey(state_dir);
   const auto spools = DiskFolder(SpoolPath(state_dir)).List();
-  return !wal.ok() || !wal->segments.empty() || !wal->unreadable.empty() || !spools || !spools->empty();
+  return MayHaveWal(state_dir) || !spools || !spools->empty();
+}
+
+std::filesystem::path PathOfStowedTraces(const std::filesystem::path& state_dir, const std::string& pair) {
+  return state_dir / ("traces-" + pair);
 }
 
 // One address is enough: the other network may still be coming up.
@@ -135,6 +144,34 @@ bool MayBeginAlone(const std::filesystem::path& state_dir) {
   if (!std::filesystem::remove(state_dir / kAloneFile, absent)) return false;
   SyncFolder(state_dir).IgnoreError();
   return true;
+}
+
+void StowTraces(const std::filesystem::path& state_dir) {
+  DiskFolder spools(SpoolPath(state_dir));
+  const auto is_trace = [&](const std::string& name) {
+    const std::optional<spool::SpoolId> id = spool::IdOfFile(name);
+    return id && spool::IsTrace(spool::ReadIndex(spools, *id));
+  };
+  const std::optional<std::string> owner = ReadOwner(state_dir);
+  const std::vector<std::string> names = spools.List().value_or(std::vector<std::string>());
+  if (!owner || names.empty() || MayHaveWal(state_dir) || !std::ranges::all_of(names, is_trace)) return;
+  std::error_code then_the_folder_stays_that_pairs;
+  std::filesystem::rename(SpoolPath(state_dir), PathOfStowedTraces(state_dir, *owner),
+                          then_the_folder_stays_that_pairs);
+  SyncFolder(state_dir).IgnoreError();
+}
+
+absl::Status RestoreTraces(const Config& config) {
+  const std::filesystem::path stowed = PathOfStowedTraces(config.state_dir, config.pair);
+  std::error_code error;
+  if (!exists(stowed, error) || ReadOwner(config.state_dir).value_or(config.pair) != config.pair ||
+      MayHoldMessages(config.state_dir))
+    return absl::OkStatus();
+  if (absl::Status noted = NoteOwnership(config.state_dir, config.pair, /*has_heard_mate=*/false); !noted.ok())
+    return noted;
+  std::filesystem::rename(stowed, SpoolPath(config.state_dir), error);
+  return error ? absl::UnavailableError(fmt::format("cannot move {}: {}", stowed.string(), error.message()))
+               : SyncFolder(config.state_dir);
 }
 
 void ForgetOwnership(const std::filesystem::path& state_dir) {

@@ -35,6 +35,10 @@ absl::Status WriteArbiterNote(const std::filesystem::path& state_dir, const Arbi
 // With a file of this name the operator says that no mate has a record anywhere. It counts for one start.
 inline constexpr char kAloneFile[] = "begin-alone";
 bool MayBeginAlone(const std::filesystem::path& state_dir);
+// A machine that has lost its side keeps a trace (spool/traces.h), which has no message, and which no other pair may
+// get. If the spools are all traces, this moves them out of the way, and the next start for that pair moves them back.
+void StowTraces(const std::filesystem::path& state_dir);
+absl::Status RestoreTraces(const Config& config);
 // Removes the notes, but for those of the pair and the side while a WAL or a spool is there: no other pair may get
 // those.
 void ForgetOwnership(const std::filesystem::path& state_dir);

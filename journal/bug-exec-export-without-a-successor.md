@@ -8,8 +8,8 @@ Found by the outside test of the connectors (connectors-14).
 
 **Fix.** Once the primary takes the owner to have ended, the export reads that table too. It prints what a successor would set aside, under the same names. The entry's format is in `src/aside/open_read.h`, for both.
 
-**What is left.** `mailbox list`, `status` and the alert know of those messages only once a successor has set them aside.
+At first `mailbox list`, `status` and the alert knew of those messages only once a successor had set them aside. The status now has `reads_left`, which raises the same alert, and `list` fails and names the export. It is a flag and no count, since the loop would have to decode up to 64 MiB for that. So it also stands for requests that a successor will be given again.
 
-**Cost.** None.
+**Cost.** `mailbox list` can take 3 s just after an end, until the primary is sure of it.
 
-**Test.** `test_the_export_has_its_open_reads_though_no_successor_has_come`.
+**Tests.** `test_the_export_has_its_open_reads_though_no_successor_has_come`, `test_the_status_and_the_list_tell_of_open_reads_until_a_successor_has_come`.

@@ -204,7 +204,7 @@ groups:
           summary: "{{ $labels.application }} leaves messages of {{ $labels.pair }} unconsumed."
 
       - alert: HitlessMessagesSetAside
-        expr: max by (pair, application) (hitless_application_set_aside) > 0
+        expr: max by (pair, application) (hitless_application_set_aside + hitless_application_reads_left or hitless_application_set_aside) > 0
         for: 1m
         labels: {severity: warning}
         annotations:

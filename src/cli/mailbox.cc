@@ -152,7 +152,7 @@ Outcome ExportOneList(const host::Config& config, const Pair& pair, const Remote
 Outcome ShowSetAside(const Pair& pair, const RemoteMailbox& mailbox, const std::string& verb,
                      const MailboxOptions& options) {
   absl::Status is_whole = CheckThatNoneIsSpooled(pair, options.application, /*with_copies=*/false);
-  if (verb == "export") is_whole.Update(AwaitPoolsListing(pair, options.application));
+  is_whole.Update((verb == "export" ? AwaitPoolsListing : CheckThatNoneIsLeftOpen)(pair, options.application));
   const auto entries = mailbox.Read(/*waiting=*/false, options.names);
   if (!is_whole.ok() && (entries.ok() ? entries->empty() : absl::IsNotFound(entries.status()))) return is_whole;
   if (!entries.ok()) return entries.status();

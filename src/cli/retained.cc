@@ -202,6 +202,19 @@ absl::Status CheckThatNoneIsSpooled(const Pair& pair, const std::string& applica
       "The list from before the pair lost its state may be on machine {}, which is away.", awaited.front()));
 }
 
+absl::Status CheckThatNoneIsLeftOpen(const Pair& pair, const std::string& application) {
+  WaitWhile(pair, application, "may_have_ended");
+  const absl::StatusOr<Json> status = ParseReply((*pair.Primary())->client.Query("/status"));
+  if (!status.ok()) return status.status();
+  const auto has_some = [&](const Json& each) {
+    return each.at("name") == application && each.value("reads_left", false);
+  };
+  if (std::ranges::none_of(status->at("applications"), has_some)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "`hitless exec` has ended with unfinished messages, which its successor will set aside or be given again. "
+      "`hitless mailbox export` has those that are in doubt.");
+}
+
 absl::Status AwaitPoolsListing(const Pair& pair, const std::string& application) {
   const Node& primary = **pair.Primary();
   absl::StatusOr<Json> status = *primary.status;

@@ -88,6 +88,11 @@ void PrintLoad(const Json& status) {
     if (const int count = application.value("set_aside", 0); count != 0) {
       PrintRow("SET ASIDE", fmt::format("{}: see `hitless mailbox list -a {}`", count, Text(application.at("name"))));
     }
+    if (application.value("reads_left", false)) {
+      PrintRow("LEFT OPEN",
+               fmt::format("its last run has not finished some messages: see `hitless mailbox export -a {}`",
+                           Text(application.at("name"))));
+    }
   }
   for (const Json& pool : status.value("pools", Json::array())) PrintPool(pool);
   PrintRow("associations", fmt::format("{}, holding {} inbound and {} outbound", Text(status.at("associations")),
@@ -126,7 +131,8 @@ void PrintSpools(const Node& node) {
   if (!node.CheckSpoolsAreSaved().ok())
     PrintRow("UNSAVED", node.name + " has a spool only in its memory: do not stop it");
   for (const Json& spool : node.status.value_or(Json::object()).value("spools", Json::array())) {
-    PrintRow("SPOOL", fmt::format("{} has {} messages and {} sends for {}, {}{}", node.name, Text(spool.at("messages")),
+    PrintRow("SPOOL", fmt::format("{} has {}{} messages and {} sends for {}, {}{}", node.name,
+                                  spool.value("table", false) ? "a table, " : "", Text(spool.at("messages")),
                                   Text(spool.at("sends")), Text(spool.at("application")), Text(spool.at("state")),
                                   spool.at("damaged") ? ", DAMAGED" : ""));
     if (spool.value("late", false))

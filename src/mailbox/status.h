@@ -18,6 +18,7 @@ struct ApplicationStatus {
   size_t table_entries = 0;
   size_t table_bytes = 0;
   size_t set_aside = 0;
+  bool has_reads_left = false;   // open, by a `hitless exec` that has ended and has no successor yet
   Duration oldest_unconsumed{};  // the age of that message, as far as this primary has seen; zero if there is none
 
   // No signaling protocol waits so long for an answer.

@@ -16,6 +16,7 @@ class Aside:
 
     def __init__(self, application, configuration, file):
         self._options, self.file = ["-a", application, "--config", configuration], file
+        self.application = application
 
     def command(self, *arguments, **more):
         """A change of roles, which a busy machine may cause, refuses a command. No other failure is tried again."""
@@ -37,6 +38,10 @@ class Aside:
         listed = json.loads(hitless("associations", "--json", "--config", self._options[-1]))
         successor = max(each["id"] for each in listed if each["local_port"] == port)
         return self.command("feed", "--association", str(successor), *which)
+
+    def status(self):
+        command = [BIN / "hitless", "status", "--json", "--config", self._options[-1]]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S).stdout
 
     def on_file(self):
         return hitless("exec", "aside", "--aside", self.file)

@@ -1,8 +1,10 @@
 """What is left when `hitless exec` itself is killed."""
 
+import json
 import os
 import select
 import signal
+import subprocess
 
 import pytest
 from lab import BY_CALL, BY_ECHO, TIMEOUT_S, eventually
@@ -63,3 +65,23 @@ def test_the_export_has_its_open_reads_though_no_successor_has_come(run, peer, p
     program.kill()
     program.wait()
     assert aside.in_doubt() == sent * is_in_doubt
+
+
+def test_the_status_and_the_list_tell_of_open_reads_until_a_successor_has_come(run, peer, port, aside):
+    def has_reads_left():
+        applications = json.loads(aside.status())["applications"]
+        return next(each["reads_left"] for each in applications if each["name"] == aside.application)
+
+    text = "ours = listening().accept()[0]\nwhile ours.recv(100): ours.send(b'trying'); time.sleep(100)"
+    program = run(text)
+    peer.send(peer.connect(port), b"open")
+    peer.await_messages(1)
+    assert not has_reads_left()
+    program.kill()
+    eventually(has_reads_left)
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        aside.command("list")
+    assert "has ended with unfinished messages" in failure.value.stderr
+    run(text)
+    assert aside.await_payloads(1) == [b"open"]
+    assert not has_reads_left() and "in_doubt" in aside.command("list")

@@ -138,6 +138,8 @@ void AddLoad(const node::Status& status, Scrape& scrape) {
     scrape.Gauge("application_uncommitted", "Deliveries that it has not committed", application.uncommitted, labels);
     scrape.Gauge("application_set_aside", "Messages that wait for the operator's decision", application.set_aside,
                  labels);
+    scrape.Gauge("application_reads_left", "Whether hitless exec has ended with open reads, and has no successor",
+                 application.has_reads_left, labels);
     scrape.Gauge("application_table_bytes", "What its table takes of table_memory", application.table_bytes, labels);
     scrape.Gauge("application_oldest_unconsumed_seconds", "The age of the oldest message that it has not committed",
                  Milliseconds(application.oldest_unconsumed) / 1000, labels);

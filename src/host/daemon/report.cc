@@ -97,6 +97,7 @@ Json Applications(const node::Status& status) {
                             {"oldest_unconsumed_ms", each.oldest_unconsumed / 1ms},
                             {"stalled", each.is_stalled()},
                             {"set_aside", each.set_aside},
+                            {"reads_left", each.has_reads_left},
                             {"not_yet_offered", each.not_yet_offered},
                             {"table_entries", each.table_entries},
                             {"table_bytes", each.table_bytes},
@@ -144,6 +145,10 @@ Report Report::Of(Daemon& daemon) {
                 .retained = daemon.archivist().Measure(gateway.node()),
                 .pools = daemon.pools().reports()};
   if (report.mate_refused && !report.status.is_protected) report.status.why_unprotected = kWhyMateIsRefused;
+  for (mailbox::ApplicationStatus& each : report.status.applications) {
+    const auto* const reads = each.table_entries != 0 ? gateway.node().server().RetainedOf(each.name) : nullptr;
+    each.has_reads_left = reads != nullptr && reads->TableLeftBehind() != nullptr;
+  }
   return report;
 }
 

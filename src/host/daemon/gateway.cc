@@ -339,8 +339,11 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
 
 void Gateway::AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) {
   // If other files fill the disk, the windows must close before the stock of files is used up.
-  if ((wal_bytes_unmeasured_ += append.size()) >= WalFile::kSize) {
-    wal_bytes_unmeasured_ = 0;
+  // A measurement looks at every file, so a large stock is measured less often.
+  if (append.size() < wal_bytes_until_measured_) {
+    wal_bytes_until_measured_ -= append.size();
+  } else {
+    wal_bytes_until_measured_ = std::clamp(wal_.reserve() / 8, WalFile::kSize, 8 * WalFile::kSize);
     disk_trials_.Push(0);
   }
   wal_.Append(segment, std::move(append), ticket);

@@ -136,7 +136,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
                                 const size_t room = std::ranges::max(rooms);
                                 room > 0 ? RunDiskTrial(room) : MeasureDisk();
                               }};
-  size_t wal_bytes_unmeasured_ = 0;
+  size_t wal_bytes_until_measured_ = WalFile::kSize;
   SpoolThread spools_;
   CourierConnections couriers_;
   Pool pool_{config_.threads};

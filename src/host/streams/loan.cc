@@ -3,7 +3,7 @@
 namespace hitless::host {
 namespace {
 
-constexpr size_t kMostInStep = 128 * kKiB;  // each way
+constexpr size_t kMostReadInStep = 128 * kKiB;
 // Hundreds of connections may be lent, so one that has been silent is looked at less often.
 constexpr int kSilencePerPause = 4;
 constexpr Duration kLongestPause = 2ms;
@@ -19,10 +19,10 @@ Loan::Loan(Pool& pool, Duration patience, Stream& stream, Watch& bell, Duration 
 Instant Loan::Step() {
   thread_local const auto scratch = std::make_unique_for_overwrite<Stream::Scratch>();
   const bool reads = stream_.wants_input() && (stream_.has_left_input() || Now() >= read_due_);
-  const bool has_news = reads && stream_.ReadAhead(*scratch, kMostInStep);
+  const bool has_news = reads && stream_.ReadAhead(*scratch, kMostReadInStep);
   if (has_news) bell_.Ring();
   const size_t backlog = stream_.backlog();
-  const bool took_all = stream_.Write(kMostInStep);
+  const bool took_all = stream_.Write(Stream::kSliceSize);
   stream_.NoteQuality();
 
   const Instant now = Now();

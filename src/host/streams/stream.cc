@@ -5,9 +5,6 @@
 namespace hitless::host {
 namespace {
 
-// So little that it is still in the cache when the kernel copies it, and the other end can begin on it meanwhile.
-constexpr size_t kSliceSize = 128 * kKiB;
-
 void MoveAll(auto& from, auto& to) {
   std::ranges::move(from, std::back_inserter(to));
   from.clear();

@@ -26,6 +26,10 @@ class Stream {
   Stream(FileDescriptor socket, std::unique_ptr<TlsSession> tls)
       : Stream(std::make_unique<SocketCarrier>(std::move(socket)), std::move(tls)) {}
 
+  // What is encrypted and written at once. It is still in the cache when the kernel copies it, and the other end can
+  // begin on it meanwhile. With all its headers it fits into two batches of the link's datagrams.
+  static constexpr size_t kSliceSize = 7 * TlsSession::kMaxPlainInRecord;
+
   // Space that all the streams of a thread share.
   class Scratch {
    public:

@@ -19,9 +19,6 @@ constexpr size_t kMostFiles = 96;
 // With the default slack, these hold a whole segment at the rated load, and the start of the next.
 constexpr size_t kReservedFiles = 24;
 constexpr size_t kRoomPerByteInStock = 8;
-// Of a new file. A sync of the WAL flushes the disk's whole cache, and so may have to wait for this much.
-constexpr size_t kMostUnsynced = kMiB;
-static_assert(WalFile::kSize % kMostUnsynced == 0);
 
 // Aligned for a direct write.
 struct alignas(kDiskBlockSize) PieceOfPrimer : std::array<uint8_t, 256 * kKiB> {
@@ -90,14 +87,14 @@ bool FileStock::Grow() {
     unfinished_ = {std::move(path), std::move(file)};
   }
   const int file = unfinished_->file.get();
-  const bool syncs = (unfinished_->size += kPiece.size()) % kMostUnsynced == 0;
-  if (write(file, kPiece.data(), kPiece.size()) != std::ssize(kPiece) || (syncs && fdatasync(file) != 0)) {
+  const bool is_full = (unfinished_->size += kPiece.size()) == WalFile::kSize;
+  if (write(file, kPiece.data(), kPiece.size()) != std::ssize(kPiece) || (is_full && fdatasync(file) != 0)) {
     if (unfinished_->file.valid()) RemoveFile(unfinished_->path).IgnoreError();
     unfinished_.reset();
     limit_ = 0;  // until the next Trim()
     return false;
   }
-  if (unfinished_->size < WalFile::kSize) return true;
+  if (!is_full) return true;
   renamed_.push_back(std::exchange(unfinished_, std::nullopt)->path);
   return Settle().ok();
 }

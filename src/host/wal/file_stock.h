@@ -30,7 +30,7 @@ class FileStock {
   absl::Status Recycle(const std::filesystem::path& path);
   // Syncs the folder.
   absl::Status Settle();
-  // Writes one piece of a new file, which is all that a write of the WAL can then find ahead of it. Returns whether to
+  // Writes one piece of a new file, which is all that a sync of the WAL can then find ahead of it. Returns whether to
   // go on.
   bool Grow();
   // Measures the free room, and gives up the files that no longer have a right to it.

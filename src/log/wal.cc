@@ -307,8 +307,7 @@ void Wal::WatchSize() {
 bool Wal::WorthCompacting() const {
   const Duration least_age = kBetweenSnapshotsPerAssociation * log_.replica().associations.associations();
   const bool is_loaded = context_.watch.AwakeSince(segment_opened_at_) < least_age || context_.load.is_late();
-  const size_t eighths = std::min<size_t>(7 + context_.counters.wal_segments, 8 * kSlacksUnderLoad);
-  const size_t wanted = context_.config.wal_slack * (is_loaded ? eighths : 8) / 8;
+  const size_t wanted = context_.config.wal_slack * (is_loaded ? kSlacksUnderLoad : 1);
   const size_t slack = std::min(wanted, std::max(context_.disk_room / 4, kLeastSlack));
   const bool has_live_facts = log_.latest() > segment_began_at_;  // The size of a snapshot is only an estimate.
   return has_live_facts && (IsLastChanceToCompact() || (!draining_ && segment_size_ > 2 * snapshot_size() + slack));

@@ -305,11 +305,9 @@ void Wal::WatchSize() {
 // disk could never be replaced, however little it described, so the slack is only part of the room that spools have
 // left.
 bool Wal::WorthCompacting() const {
-  const size_t sixteenths = relief_.is_follower ? 13 : 16;
-  const Duration least_age =
-      kBetweenSnapshotsPerAssociation * log_.replica().associations.associations() * sixteenths / 16;
+  const Duration least_age = kBetweenSnapshotsPerAssociation * log_.replica().associations.associations();
   const bool is_loaded = context_.watch.AwakeSince(segment_opened_at_) < least_age || context_.load.is_late();
-  const size_t wanted = context_.config.wal_slack * (is_loaded ? kSlacksUnderLoad * sixteenths : 16) / 16;
+  const size_t wanted = context_.config.wal_slack * (is_loaded ? kSlacksUnderLoad : 1);
   const size_t slack = std::min(wanted, std::max(context_.disk_room / 4, kLeastSlack));
   const bool has_live_facts = log_.latest() > segment_began_at_;  // The size of a snapshot is only an estimate.
   return has_live_facts && (IsLastChanceToCompact() || (!draining_ && segment_size_ > 2 * snapshot_size() + slack));

@@ -125,8 +125,7 @@ absl::Status Wal::Write(const replication::WalAppend& append) {
   name_ = append.name;
   size_at_peak_ = append.size_at_peak;
   if (append.is_sole) unsynced_copy_ = WalFile::Copy::kOnly;
-  if (unsynced_tickets_.empty() && !file_->empty() &&
-      (file_->grows() || file_->room() < std::clamp(append.size(), kSmallSync, kMiB))) {
+  if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
     if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
   }
   append.ForEachPiece(*current_, [&](ByteView piece) {

@@ -22,7 +22,7 @@ Instant Loan::Step() {
   const bool has_news = reads && stream_.ReadAhead(*scratch, kMostReadInStep);
   if (has_news) bell_.Ring();
   const size_t backlog = stream_.backlog();
-  const bool took_all = stream_.Write(between_reads_ == 0s ? kMiB : Stream::kSliceSize);
+  const bool took_all = stream_.Write(Stream::kSliceSize);
   stream_.NoteQuality();
 
   const Instant now = Now();
@@ -31,7 +31,6 @@ Instant Loan::Step() {
   if ((stream_.wants_input() && stream_.has_left_input()) || (took_all && stream_.backlog() > 0)) return now;
   const Duration pause = std::min((now - busy_at_) / kSilencePerPause, kLongestPause);
   const Instant next = took_all ? std::max(now + pause, read_due_) : now + pause;
-  if (between_reads_ == 0s) return std::min(stream_.carrier().deadline(), now + 100us);
   return std::min(stream_.carrier().deadline(), Pool::TickAfter(next));
 }
 

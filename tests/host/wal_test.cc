@@ -584,6 +584,18 @@ TEST_F(WalTest, FileThatSomebodyHasRemovedConfirmsNothingMore) {
   EXPECT_EQ(lost_, std::set<uint64_t>{1});
 }
 
+TEST_F(WalTest, FileThatSomebodyHasRemovedIsNotLeftUnnoticedForOneOfTheStock) {
+  if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "There is no stock in memory.";
+  Live([&](Wal& wal) {
+    while (wal.reserve() < 2 * WalFile::kSize) std::this_thread::yield();
+    AppendAndWait(wal, 1, Noise(3800 * kKiB, 1));  // which nearly fills a file
+    std::filesystem::remove(FileOf(1));
+    wal.Append(1, AsAppend("b"), 2);
+  });
+  EXPECT_EQ(synced_, std::vector<uint64_t>{1});
+  EXPECT_EQ(lost_, std::set<uint64_t>{1});
+}
+
 TEST_F(WalTest, FileThatSomebodyHasRemovedIsMissedThoughNothingIsWritten) {
   Live([&](Wal& wal) {
     AppendAndWait(wal, 1, "a");

@@ -126,7 +126,8 @@ absl::Status Wal::Write(const replication::WalAppend& append) {
   size_at_peak_ = append.size_at_peak;
   if (append.is_sole) unsynced_copy_ = WalFile::Copy::kOnly;
   if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
-    if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
+    status = file_->CheckExists();
+    if (const auto path = status.ok() ? stock_.Take() : std::nullopt) status = BeginFile(file_->end(), path);
   }
   append.ForEachPiece(*current_, [&](ByteView piece) {
     if (status.ok()) status = WritePiece(piece);

@@ -434,6 +434,13 @@ absl::Status WalFile::VouchForSync() {
   return written == kBlockSize ? absl::OkStatus() : SystemError("write " + path_.string(), written < 0 ? errno : EIO);
 }
 
+// To ask for the file's times would have each later write log finer ones.
+absl::Status WalFile::CheckExists() const {
+  if (struct statx facts{}; statx(file_.get(), "", AT_EMPTY_PATH, STATX_NLINK, &facts) == 0 && facts.stx_nlink == 0)
+    return absl::NotFoundError(path_.string() + " has been removed");
+  return absl::OkStatus();
+}
+
 absl::Status WalFile::Sync(Copy copy) {
   if (syncs_ > 0 && lseek(file_.get(), 0, SEEK_END) != kSize)
     return absl::NotFoundError(path_.string() + " has been cut short");
@@ -444,9 +451,7 @@ absl::Status WalFile::Sync(Copy copy) {
   if (!written.ok()) return written;
   const bool could_pass_for_torn = copy == Copy::kOnly && ground_ != Ground::kPrimed;
   if (absl::Status vouched = could_pass_for_torn ? VouchForSync() : absl::OkStatus(); !vouched.ok()) return vouched;
-  // To ask for the file's times would have each later write log finer ones.
-  if (struct statx facts{}; statx(file_.get(), "", AT_EMPTY_PATH, STATX_NLINK, &facts) == 0 && facts.stx_nlink == 0)
-    return absl::NotFoundError(path_.string() + " has been removed");
+  if (absl::Status exists = CheckExists(); !exists.ok()) return exists;
   return std::exchange(name_is_durable_, true) ? absl::OkStatus() : SyncFolder(path_.parent_path());
 }
 

@@ -75,6 +75,8 @@ class WalFile {
   absl::Status Append(ByteView bytes);
   // Makes all appends durable, and the file's name with them. NotFound, if somebody has removed the file.
   absl::Status Sync(Copy copy = Copy::kOnly);
+  // That last check alone.
+  absl::Status CheckExists() const;
 
   const std::filesystem::path& path() const { return path_; }
   PlaceInWal end() const { return {place_.segment, place_.offset + size_}; }

@@ -1,5 +1,7 @@
 #include <malloc.h>
 
+#include <thread>
+
 #include "support/engine_test.h"
 
 // The sanitizers bring their own allocator, whose sizes say nothing about ours.
@@ -92,7 +94,7 @@ TEST_F(Footprint, IdleAssociationTakesUnderThreeKilobytes) {
 }
 
 TEST_F(Footprint, HeldBytesCostLittleMoreThanTheirCharge) {
-  for (const uint32_t size : {250, 1400}) {
+  const auto measure = [&](uint32_t size) {
     ++peer.port;
     const AssociationId id = Connect();
     const uint32_t count = 2 * kMiB / Charge(size);
@@ -108,7 +110,11 @@ TEST_F(Footprint, HeldBytesCostLittleMoreThanTheirCharge) {
     RecordProperty("outbound_" + std::to_string(size), static_cast<int>(outbound));
     EXPECT_GT(std::min(inbound, outbound), size);
     EXPECT_LT(std::max(inbound, outbound), 1.1 * Charge(size));
-  }
+  };
+  // A new thread has a heap of its own. In the one that earlier tests have used, blocks come with odd remainders.
+  std::jthread([&] {
+    for (const uint32_t size : {250, 1400}) measure(size);
+  }).join();
 }
 
 }  // namespace

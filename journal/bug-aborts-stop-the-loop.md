@@ -35,6 +35,6 @@ A gateway sometimes kept 3 to 9 GB for over 10 s after it had drained. `HugePage
 
 **Cost.** The last of 2,000 full associations ends 13 s after the first. Empty ones are aborted at 50,000 a second. Beside a mate of 3.0.0 the application's aborts are not paced, and nothing overtakes.
 
-**What is left.** One end is not cut into slices if it must restate its queue or deliver stranded messages. The first grows with `send_buffer`, and the second is bounded by 8,192 chunks. Timeouts are paced by the turn, and not by the clock.
+**What is left.** One end is not cut into slices if it must restate its queue or deliver stranded messages. The first grows with `send_buffer`, and the second is bounded by 8,192 chunks. Timeouts [have been paced since](bug-timeouts-stop-the-loop.md).
 
 **Tests.** `LongQueues.*`, `BehindNotices.*` and `ReturnedQueue.*`.

@@ -45,3 +45,32 @@ In an overload the throttle left a closing peer one chunk in each round trip. So
 **Tests.** `RealUsrsctp.CloseOutlastsTheNarrowWindowsOfAnOverload` and `CloseOutlastsAPeersShareOfASlowApplication`.
 
 **Left.** `KnownBugCloseOutlastsABurstOrAChokedLink` still fails, with commits of 240 ms. The peer's own congestion window then takes more round trips than its 0.6 s allow, and no SACK may leave before its commit. `holding` 3101 was not run again.
+
+## With adoption, DATA did not follow
+
+The outside check saw three such aborts (K49). With 40 associations of each peer opening and closing, `multihomed` showed 61 in five faults of 1.2 s, among 12,000 closes.
+
+**Cause.** The heartbeat to the SHUTDOWN's source was answered within a millisecond, and the DATA still waited for its timeout. `Paths::Prefer` counted one error for each path, to make the answering one the best.
+With adoption, the paths from the side of the handshake are forgiven their first error, so the count ran out. The tests of that fix had no adoption, which has since become the default.
+
+**Fix.** It counts up to two for each. `TwoNetworks.DataFollowsAClosingPeerAwayFromEveryUsualPath` shows it.
+
+| `tests/promises/run.py`, with `churners=40` and `seconds=30` | associations that failed, of about 12,000 |
+| --- | --- |
+| `multihomed` 4901, `peer_path both 1.2`, before | 61 |
+| the same, after | 1 |
+| `multihomed` 4902, with a switchover, a kill or a power cut amid that fault | 1, which was not closing |
+| `two-networks` 4903, ten faults of a network or a port | 0 |
+
+**Left: a long message.** In the one that failed, our DATA arrived, and the peer's answers went to an address of ours that they could not reach. So we heard one SHUTDOWN in 260 ms, and each let out one congestion window.
+`ClosingPeer` ignores that window only while an address of ours is known to be dead. The first SHUTDOWN would have to be evidence enough, but it looks the same after any switchover. We left it.
+
+**Left: a burst, a choked link or full memory** (K50). We looked for a way to stop usrsctp's guard, in its source of 0.9.5. It is started at `shutdown`, is never restarted, and is stopped only when the association is freed. So the whole close must fit into five times RTO.Max.
+
+| what could shorten it | why not |
+| --- | --- |
+| Draw more DATA without a SACK | Its congestion window grows only when the cumulative TSN moves. The 20 chunks of `KnownBugCloseOutlastsABurstOrAChokedLink` take three windows and the SHUTDOWN a fourth commit, so commits must take under 150 ms. |
+| Acknowledge before the commit | That breaks the first promise. |
+| Without memory, spare a peer that closes | A close shows only in the I bit of a *new* chunk, and the peer sends one only when we have acknowledged the last. To notice it in time we would have to take a chunk of every association every 0.4 s, without end. |
+
+So the only cure is a short commit, which is the link's matter.

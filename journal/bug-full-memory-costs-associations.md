@@ -58,3 +58,37 @@ On three shared cores `little-memory` 192402 lost no association, but took 2.9 a
 
 **Fix.** The probe of a usrsctp peer that may have a long timeout is parked too, without the restarts. A successor acknowledges it, and gets the next at once. The script that showed it now measures under 0.1 s.
 `StoppedApplication.SuccessorNeedNotWait*` is the test. It costs one chunk beyond the window, and a probe in two timeouts where it was one in four.
+
+## Every stack waits now
+
+This was the rest of the known issue (K47): Linux with several chunks outstanding, usrsctp whose heartbeats we had not seen, and many changes of primary.
+
+**Cause.** We took parking for a trick against one stack, and gave it only to peers with usrsctp's heartbeat. But RFC 9260 has every stack clear its error count when a chunk is newly acknowledged, in a gap block too (8.1), and start its timer when that is withdrawn (6.3.2 R4).
+Linux 6.1 does both, in `sctp_check_transmitted`. It also stops the guard of a close that waits.
+And the 8 KiB for last probes were given once. Each successor needs two more chunks of each association, so the seventh change found no room.
+
+**Fix.** A peer that is not known to be usrsctp has its first repeated probe parked as soon as memory is short. Nothing says how many refusals it bears. usrsctp's is parked when the reserve is spent, as before, and now also if it has the I bit.
+A successor has room for three chunks of each association that it has inherited, whatever the budgets say.
+Only usrsctp's probe wears out. Another stack's stays parked, and its timer is restarted at most three times for each copy, so one that ignores all this costs no memory.
+
+**Measured** with `tests/outside/limits/linux_outlasts_full_memory.py`: 200 associations of Linux 6.1 with timeouts of 0.1 to 0.4 s, 1 MiB of `receive_memory`, and an application that stops for 30 s. One run each.
+
+| | associations lost before | after |
+| --- | --- | --- |
+| plain | 171 | 0 |
+| the peers have begun to close | 200 | 0 |
+| eight switchovers and 2% loss | not run | 0 |
+| a power cut | not run | 0 |
+| the default limit (the control) | 0 | not run |
+
+Our first run passed without the fix. Linux's quick failover is on by default, and sends a heartbeat after each timeout, whose answer clears the count. The script turns it off.
+With the real usrsctp on virtual time, 37 of 100 associations ended at the seventh pair of changes, and none ends in forty now.
+
+**Wrong guess.** To hide the stack, a first test dropped all of usrsctp's heartbeats. 45 of 100 peers then stood still after the window had opened, and we suspected parking of spoiling their congestion windows. They had only given up their one path.
+
+**Tests.** `LinuxWaits.*`, `UnknownPeers.*` and `StoppedApplication.PeersWaitThroughManyChangesOfPrimary`. The two tests `*ProbesAreStillTaken*` are gone. Their scripted peers counted sends whatever they were told, which no bounded memory could satisfy. `UnknownPeers.*` play the same two loads on the real library.
+
+**Cost.** Peers other than usrsctp get three packets in each of their timeouts while memory is short, and a gap block at offset 1, which 3.3.4 advises against. No stack but these two was tried.
+Each change of primary in one stop of the application can add three chunks to each association, up to its own ceiling.
+
+**Left.** A chunk that is larger than our path MTU is not parked, nor is any once our own side has begun to close. usrsctp still [gives up a close](bug-closes-that-meet-a-dead-path.md) that waits.

@@ -150,17 +150,14 @@ void Primary::Dismiss(ConnectionId id, std::string reason) {
 
 Instant Primary::Flush(mailbox::Server& server, bool gathers) {
   const Instant now = context_.watch.now();
-  const auto flush_engine = [&] {
-    if (!gathers) return FlushEngine();
-    engine_->Settle();
-    return kNever;
-  };
+  const auto flush_engine = [&] { return gathers ? kNever : FlushEngine(); };
   // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
   // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
   const Instant input = ingress_->ProcessQueued();
   if (!engine_->deals()) return std::min({input, server.Flush(now), flush_engine()});
   const Instant deadline = std::min({input, flush_engine(), ingress_->ProcessLeft(), server.Flush(now)});
-  if (!engine_->has_dealt()) return deadline;
+  // What the standby relays between rounds waits for the round's fork, like what comes directly.
+  if (gathers ? !engine_->has_dealt_requests() : !engine_->has_dealt()) return deadline;
   engine_->Settle();
   return now;
 }
@@ -192,7 +189,7 @@ Instant Primary::FlushEngine() {
 }
 
 Instant Primary::EndTurn() {
-  HITLESS_ASSERT(!engine_->has_dealt());  // A commit and its sends are in one batch.
+  HITLESS_ASSERT(!engine_->has_dealt_requests());  // A commit and its sends are in one batch.
   durability_.MatchWalToRules();
   DropDismissedMate();
   PassBarrier();

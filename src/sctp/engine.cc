@@ -139,6 +139,10 @@ bool Engine::deals() const { return parts_->association_table.deals(); }
 
 bool Engine::has_dealt() const { return parts_->association_table.has_dealt(); }
 
+bool Engine::has_dealt_requests() const {
+  return parts_->association_table.has_dealt_sends() || parts_->common.store.has_deferred();
+}
+
 void Engine::Deal(std::unique_ptr<SortedPackets> packets) { parts_->association_table.Deal(std::move(packets)); }
 
 void Engine::Deal(const Datagram& datagram, Arrival arrival) { parts_->association_table.Deal(datagram, arrival); }

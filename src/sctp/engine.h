@@ -58,11 +58,12 @@ class Engine {
   Instant Flush(Instant now, Duration linger = {});
 
   // While it deals, Deal, Sends and the store's refunds only leave their work with the shards, which do it side by
-  // side in the next Flush or Settle. Until then the store does not show it. A turn must not end before one of those.
-  // And it must stop dealing before the store is used without it.
+  // side in the next Flush or Settle. Until then the store does not show it. A turn must not end amid requests, though
+  // packets may wait for a later one. And it must stop dealing before the store is used without it.
   void SetDealing(bool deals);
   bool deals() const;  // never with one shard
   bool has_dealt() const;
+  bool has_dealt_requests() const;  // sends or refunds
   // In place of OnPacket. Once the shards have had packets, CollectPackets must come before more are dealt.
   void Deal(std::unique_ptr<SortedPackets> packets);
   void Deal(const Datagram& datagram, Arrival arrival);

@@ -148,5 +148,39 @@ TEST_F(BetweenRounds, OutputLeavesWhenTheGraceOfALateDiskEnds) {
   ExpectOneTurnToBeAsQuickAsAll();
 }
 
+class DealtBetweenRounds : public testing::Test {
+ protected:
+  void SetUp() override {
+    pair.forks = true;
+    pair.Form();
+    const std::optional<uint32_t> tag = pair.Open(Side::kA);
+    ASSERT_TRUE(tag);
+    pair.RunFor(100ms);
+    pair.gathers = true;
+    held_before = pair.node(Side::kA).store().inbound_bytes();
+    pair.FromPeer(Side::kA, *tag, fuzz::DataChunk(1, fuzz::kWholeMessage, 10));
+    pair.RunFor(2 * pair.tick);
+    ASSERT_FALSE(HasMessage(Side::kA));
+  }
+
+  bool HasMessage(Side side) const { return pair.node(side).store().inbound_bytes() > held_before; }
+
+  fuzz::SmallPair pair;
+  size_t held_before = 0;
+};
+
+TEST_F(DealtBetweenRounds, PacketWaitsForTheRoundsFork) {
+  pair.gathers = false;
+  pair.RunFor(pair.tick);
+  EXPECT_TRUE(HasMessage(Side::kA));
+}
+
+TEST_F(DealtBetweenRounds, PacketIsHandedOverInASwitchover) {
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.RunFor(100ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_TRUE(HasMessage(Side::kB));
+}
+
 }  // namespace
 }  // namespace hitless::node

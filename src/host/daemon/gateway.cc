@@ -181,6 +181,7 @@ Instant Gateway::Turn() {
   if (is_due && heed() == Urgency::kLoad) peers_.PollHeartbeats();
   const Instant now = is_due ? turn_began_at_ = HearMateUntilNow() : Now();
   Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : is_due ? RunNode(now) : node_due_;
+  if (gathers_) deadline = std::min(deadline, next_round_at_);  // for what has been put off
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
   deadline = std::min(deadline, connections_.Flush(Party::kMate));

@@ -3,6 +3,8 @@
 **Decision.** A compaction's snapshot gets a third of the disk once the log has outgrown it. That shortens the waits before a power cut, and so the peers' timeouts, which decide the longest wait at the cut.
 The linger stays as it was: we held it back for 300 ms, and that slowed the catch-up.
 
+The files are now [made beforehand](early-stock.md), so the cold spell is rare.
+
 ## How we knew
 
 We had the primary write a row for each turn: every wait that `flow::Policy` hears of, the WAL's delay, the linger, and whether a snapshot was under way.

@@ -87,4 +87,4 @@ A larger stock gains little, and only until the first segment has been recycled,
 
 The writer still has the process's niceness of -10. If neighbours starve it all the same, that looks like a late disk, and the mate's disk carries the commits.
 
-`O_DIRECT` was adopted later: see [the floor of a commit](floor-of-a-commit.md).
+`O_DIRECT` was adopted later: see [the floor of a commit](floor-of-a-commit.md). So were [a larger stock](early-stock.md), and [real time](writer-in-real-time.md), once the cause of its stalls was known.

@@ -21,7 +21,7 @@ import (
 	"strings"
 )
 
-//go:embed hitless/*.go
+//go:embed hitless/*.go hitless/*.s
 var standIn embed.FS
 
 const copies = "./hitless-sctp/"

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"runtime"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 )
 
 // Under `--finished-by rest` the agent must know which goroutine has a message, and when that one has ended. Go tells
-// both only in its stack traces.
+// both in its stack traces.
 const (
 	wantsGoroutines       = 1
 	mostGoroutinesInReply = 1024
@@ -23,12 +24,56 @@ const (
 	longestBackOff   = 250 * time.Millisecond
 )
 
-var namesGoroutines int32
+// The beginning of the runtime's record of a goroutine. One word is its number, which a trace takes 20 us to tell.
+type record [32]uint64
+
+var (
+	naming          sync.Once
+	namesGoroutines int32
+	placeOfNumber   int // in a record, or -1
+)
 
 func beginToNameGoroutines() {
-	if atomic.CompareAndSwapInt32(&namesGoroutines, 0, 1) {
+	naming.Do(func() {
+		placeOfNumber = findPlaceOfNumber()
+		atomic.StoreInt32(&namesGoroutines, 1)
 		go reportEndedGoroutines()
+	})
+}
+
+// The place differs between versions of Go. It is the only one that agrees with the traces of several goroutines.
+func findPlaceOfNumber() int {
+	const witnesses = 8
+	var agreements [len(record{})]int
+	done := make(chan struct{})
+	for witness := 0; witness < witnesses; witness++ {
+		go func() {
+			number := tracedNumber()
+			for place, word := range recordOfGoroutine() {
+				if word == number {
+					agreements[place]++
+				}
+			}
+			done <- struct{}{}
+		}()
+		<-done
 	}
+	var places []int
+	for place, count := range agreements {
+		if count == witnesses {
+			places = append(places, place)
+		}
+	}
+	if len(places) != 1 {
+		return -1
+	}
+	return places[0]
+}
+
+func tracedNumber() uint64 {
+	trace := make([]byte, 32)
+	runtime.Stack(trace, false)
+	return numberAtStart(trace[len(traceStart):])
 }
 
 // Returns the number of the calling goroutine, if the agent wants it.
@@ -36,9 +81,12 @@ func caller() []byte {
 	if atomic.LoadInt32(&namesGoroutines) == 0 {
 		return nil
 	}
-	trace := make([]byte, 32)
-	runtime.Stack(trace, false)
-	number := numberAtStart(trace[len(traceStart):])
+	var number uint64
+	if placeOfNumber < 0 {
+		number = tracedNumber()
+	} else {
+		number = recordOfGoroutine()[placeOfNumber]
+	}
 	return bytesAt(unsafe.Pointer(&number), sizeOfNumber)
 }
 

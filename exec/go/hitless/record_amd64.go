@@ -1,0 +1,4 @@
+package hitless
+
+// Returns the runtime's record of the calling goroutine.
+func recordOfGoroutine() *record

@@ -19,6 +19,15 @@ constexpr size_t kBytesBetweenReports = 4 * kKiB;
 // INIT ACKs wait in the gate, so more of them would only make a later burst of cookies.
 constexpr Duration kLongCommit = 50ms;
 
+// Each fork waits for its slowest core. So one takes all the packets of a long round, if the reserves cover them.
+size_t MostToDeal(const Config& config) {
+  constexpr size_t kPerShard = 192 * kKiB;
+  constexpr size_t kTimesAsMuchMemory = 32;  // A reserve is a quarter of its budget.
+  size_t least = std::min(config.sctp.receive_memory, config.sctp.peer_limits.receive_memory.value_or(SIZE_MAX));
+  for (const sctp::NamedPeer& peer : config.sctp.peers) least = std::min(least, peer.limits.receive_memory.value_or(least));
+  return std::max(std::min(kPerShard * config.shards, least / kTimesAsMuchMemory), sctp::DealtPackets::kAlwaysCovered);
+}
+
 }  // namespace
 
 void Ingress::OnPacket(const sctp::Datagram& datagram) {
@@ -38,7 +47,7 @@ std::optional<sctp::Arrival> Ingress::ArrivalOfDirect(const sctp::Datagram& data
 
 bool Ingress::TakesBatch(const sctp::SortedPackets& packets) const {
   return engine_.deals() && queued_.empty() && wants_input() && !keep_alive_.is_active() &&
-         packets.bytes() <= sctp::DealtPackets::kMostBytes;
+         packets.bytes() <= most_to_deal_;
 }
 
 void Ingress::OnBatch(std::unique_ptr<sctp::SortedPackets> packets) {
@@ -79,7 +88,7 @@ void Ingress::Queue(const sctp::Datagram& datagram, sctp::Arrival arrival) {
 }
 
 void Ingress::MakeRoomToDeal(size_t bytes) {
-  if (engine_.dealt_packet_bytes() + bytes > sctp::DealtPackets::kMostBytes) engine_.Settle();
+  if (engine_.dealt_packet_bytes() + bytes > most_to_deal_) engine_.Settle();
   ProcessLeft();
 }
 
@@ -202,6 +211,7 @@ void Ingress::ReceiveRelayed() {
 
 Instant Ingress::ProcessQueued() {
   report_load_();
+  if (engine_.deals()) most_to_deal_ = MostToDeal(context_.config);
   engine_.SetPeersSlice(shares_.peers_slice());
   ProcessLeft();
   ReceiveRelayed();

@@ -95,6 +95,7 @@ class Ingress {
   bool took_queued_ = false;        // in the last turn
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   size_t unreported_bytes_ = 0;
+  size_t most_to_deal_ = sctp::DealtPackets::kAlwaysCovered;  // bytes, for one fork
   AwakeTime had_room_at_ = context_.watch.awake();
   AwakeTime received_at_ = kLongAgoAwake;
 };

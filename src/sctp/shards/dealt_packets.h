@@ -8,8 +8,9 @@ namespace hitless::sctp {
 
 // The packets of one fork, and what the shards have to say of them afterwards.
 struct DealtPackets {
-  // Forked shards do not see what the others take of the receive memory, and its reserve must cover that.
-  static constexpr size_t kMostBytes = 512 * kKiB;
+  // Forked shards do not see what the others take of the receive memory, and its reserve must cover that. The least
+  // reserve covers this much.
+  static constexpr size_t kAlwaysCovered = 512 * kKiB;
 
   struct Batch {
     std::unique_ptr<SortedPackets> packets;

@@ -58,6 +58,7 @@ void Policy::Inherit(Instant now, double packets_per_second) {
 // A flood of packets that are answered at once may keep the backlog up for ever, so the engine still runs now and then.
 Instant Policy::BeginTurn(Instant now) {
   constexpr Duration kLongestEnginePause = 20ms;
+  longest_turn_ = std::max(longest_turn_, now - std::exchange(turned_at_, now));
   if (pace_.reads_input) read_at_ = now;
   unread_for_ = std::max(host_.packets_wait, now - read_at_);  // The host may learn that only when it reads.
   least_wait_ = std::min(least_wait_, PeersWait());
@@ -89,7 +90,7 @@ std::optional<Bottleneck> Policy::bottleneck() const {
 
 // What the peers' windows must answer for. A link's backlog is among it, unless requests have clearly made that.
 Duration Policy::PeersWait() const {
-  const double excess = RequestsOverShare() < 1.15 ? std::max(commit_.link_fill - 0.5, 0.0) : 0;
+  const double excess = RequestsOverShare() < 1.15 ? std::max(LinksFill() - 0.5, 0.0) : 0;
   return OfMilliseconds(excess * Milliseconds(LinkGauge::kShortestPeriod)) +
          std::max({AnswersWait(), work_.queued_wait, work_.deliveries_wait});
 }
@@ -97,6 +98,14 @@ Duration Policy::PeersWait() const {
 Duration Policy::SendingBacklog() const {
   constexpr double kLeastSendingRate = 100'000;  // that any machine reaches
   return OfMilliseconds(1000 * host_.unsent_packets / std::max(sending_rate_, kLeastSendingRate));
+}
+
+// Without the part that this node's own rounds make. A batch grows in one, leaves in the next, and its acknowledgement
+// waits for a third.
+double Policy::LinksFill() const {
+  constexpr double kRoundsOfCommit = 3, kMostExcused = 0.3;
+  const double own = kRoundsOfCommit * round_ms_ / Milliseconds(LinkGauge::kShortestPeriod);
+  return commit_.link_fill - (pace_.heavy ? std::min(own, kMostExcused) : 0);
 }
 
 // One at the limit. It takes both time and bytes, so that one slow sync under a light load holds nobody back.
@@ -116,7 +125,7 @@ double Policy::RequestsOverShare() const {
   constexpr Duration kLongWaitForLink = 300ms, kPeersMayTimeOut = 50ms, kPeersAreAtRisk = 400ms;
   constexpr double kFarBehind = 2;  // Only a mate that is catching up gets so far, and it must then gain on the log.
   double share = kLeast;
-  if (commit_.link_fill >= 0.5) {
+  if (LinksFill() >= 0.5) {
     if (work_.applications_wait >= kLongWaitForLink && commit_.link_fill < kFarBehind) share = kMost;
   } else if (sends_owed_ >= messages_ && AnswersWait() < kPeersAreAtRisk) {
     share = AnswersWait() < kPeersMayTimeOut ? kMost : kModest;
@@ -138,6 +147,7 @@ void Policy::Sample(Instant now) {
   if (received >= kHeavyRate) burst_at_ = now;
   rate_ = std::lerp(std::max(received, rate(host_.packets_sent, then.packets_sent)), rate_, kept);
   sending_rate_ = std::lerp(left, sending_rate_, kept);
+  round_ms_ = std::lerp(Milliseconds(std::min(std::exchange(longest_turn_, 0s), passed)), round_ms_, kept);
 
   // A queue that empties now and then is a burst's.
   const Duration wait = std::exchange(least_wait_, Duration::max());
@@ -198,7 +208,7 @@ void Policy::HoldBack() {
   constexpr size_t kRation = 2 * kKiB;
   const bool had_share = RequestsOverShare() >= 1;
   const bool is_rationed =
-      (had_share && commit_.link_fill >= 0.5) || commit_.wal_is_out_of_room || commit_.sends_fill_wal;
+      (had_share && LinksFill() >= 0.5) || commit_.wal_is_out_of_room || commit_.sends_fill_wal;
   const Duration against_requests = had_share ? AnswersWait() : 0s;
   const bool log_is_full = DisksFill() >= 1 || commit_.gate_bytes >= kGateLimit || commit_.wal_is_out_of_room;
   pace_.requests = is_rationed || log_is_full || against_requests >= 2 * kRequestsYieldAt ? kOneReadNowAndThen

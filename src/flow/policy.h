@@ -71,6 +71,7 @@ class Policy {
   Duration AnswersWait() const { return packets_wait() + work_.engine_wait + host_.threads_wait; }
   Duration PeersWait() const;
   Duration SendingBacklog() const;
+  double LinksFill() const;
   double DisksFill() const;
   double RequestsOverShare() const;
   void Sample(Instant now);
@@ -96,6 +97,9 @@ class Policy {
   double sends_owed_ = 0;    // for those, over ten times as long
   double rate_ = 0;          // packets a second in the busier direction
   double sending_rate_ = 0;  // of those that have left
+  Instant turned_at_ = kLongAgo;
+  Duration longest_turn_{};  // since the last sample, with the wait for the next
+  double round_ms_ = 0;  // smoothed, of those
 
   Instant burst_at_ = kLongAgo;
   Instant handed_over_at_ = kLongAgo;

@@ -216,6 +216,19 @@ TEST_F(Load, ApplicationsWaitBeforePeersDo) {
   EXPECT_FALSE(pace_.processes_packets);
 }
 
+TEST_F(Load, LongRoundsOfItsOwnAreNotBlamedOnTheLink) {
+  const auto requests_at_fill = [&](double fill) {
+    policy_.OnRequestsRead(kKiB);
+    policy_.OnCommitLoad({.link_fill = fill});
+    return pace_.requests;
+  };
+  Run(1s, 300);
+  EXPECT_EQ(requests_at_fill(0.6), Pace::Requests::kOneReadNowAndThen);
+  for (int round = 0; round < 100; ++round, now_ += 4ms) Run(1ms, 1500);
+  EXPECT_EQ(requests_at_fill(0.6), Pace::Requests::kAll);
+  EXPECT_EQ(requests_at_fill(0.8), Pace::Requests::kOneReadNowAndThen);
+}
+
 TEST_F(Load, ABacklogOfOutputPausesTheEngineBeforeTheInputAndDoesNotStarveIt) {
   Run(1ms);
   host_.unsent_packets = 4000;

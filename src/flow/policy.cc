@@ -179,6 +179,7 @@ void Policy::Batch() {
   constexpr double kRateWorthGathering = 4000;
   pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
   pace_.gather = rate_ < kRateWorthGathering ? 0s : OfMilliseconds(std::clamp(rate_ / 32'000, 0.25, 1.5));
+  pace_.gather += GrowWithRate(kHeavyRate, 1ms);
   // A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that. Under
   // heavy load every peer has company for its packets anyway.
   pace_.wait_for_company = pace_.heavy ? 0ms : 4ms;

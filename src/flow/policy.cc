@@ -208,8 +208,7 @@ void Policy::HoldBack() {
   // Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
   constexpr size_t kRation = 2 * kKiB;
   const bool had_share = RequestsOverShare() >= 1;
-  const bool is_rationed =
-      (had_share && LinksFill() >= 0.5) || commit_.wal_is_out_of_room || commit_.sends_fill_wal;
+  const bool is_rationed = (had_share && LinksFill() >= 0.5) || commit_.wal_is_out_of_room || commit_.sends_fill_wal;
   const Duration against_requests = had_share ? AnswersWait() : 0s;
   const bool log_is_full = DisksFill() >= 1 || commit_.gate_bytes >= kGateLimit || commit_.wal_is_out_of_room;
   pace_.requests = is_rationed || log_is_full || against_requests >= 2 * kRequestsYieldAt ? kOneReadNowAndThen

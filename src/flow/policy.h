@@ -99,7 +99,7 @@ class Policy {
   double sending_rate_ = 0;  // of those that have left
   Instant turned_at_ = kLongAgo;
   Duration longest_turn_{};  // since the last sample, with the wait for the next
-  double round_ms_ = 0;  // smoothed, of those
+  double round_ms_ = 0;      // smoothed, of those
 
   Instant burst_at_ = kLongAgo;
   Instant handed_over_at_ = kLongAgo;

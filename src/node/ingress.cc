@@ -24,7 +24,8 @@ size_t MostToDeal(const Config& config) {
   constexpr size_t kPerShard = 192 * kKiB;
   constexpr size_t kTimesAsMuchMemory = 32;  // A reserve is a quarter of its budget.
   size_t least = std::min(config.sctp.receive_memory, config.sctp.peer_limits.receive_memory.value_or(SIZE_MAX));
-  for (const sctp::NamedPeer& peer : config.sctp.peers) least = std::min(least, peer.limits.receive_memory.value_or(least));
+  for (const sctp::NamedPeer& peer : config.sctp.peers)
+    least = std::min(least, peer.limits.receive_memory.value_or(least));
   return std::max(std::min(kPerShard * config.shards, least / kTimesAsMuchMemory), sctp::DealtPackets::kAlwaysCovered);
 }
 

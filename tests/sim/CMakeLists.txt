@@ -121,6 +121,7 @@ add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class 
          --reach "load: packets waited" "fault: crash")
 add_test(NAME sim.rejoins_while_a_storm_fills_the_link COMMAND hitless-sim --stall rejoin-in-a-storm --seeds 3)
 add_test(NAME sim.keeps_calls_and_standby_through_a_large_commit COMMAND hitless-sim --stall large-commit --seeds 8)
+add_test(NAME sim.keeps_up_through_a_hiccup_at_the_peak COMMAND hitless-sim --stall hiccup --seeds 3)
 add_test(NAME sim.serves_a_bystander_while_holes_fill COMMAND hitless-sim --stall holes-fill --seeds 3)
 foreach(ends peers-abort application-aborts peers-restart peers-vanish)
   add_test(NAME sim.keeps_turns_short_when_${ends} COMMAND hitless-sim --stall ${ends} --seeds 2)

@@ -140,7 +140,7 @@ void PausePrimaryAmidBursts(Site& site, Variant /*variant*/) {
   }
 }
 
-// The two that follow are mended, and have no control.
+// The three that follow are mended, and have no control.
 
 // journal/back-pressure.md
 void PrepareStormOnAThinLink(Plan& plan, Variant /*variant*/) {
@@ -159,6 +159,43 @@ void RestartPrimary(Site& site, Variant /*variant*/) {
   site.Start(primary);
   for (const Instant limit = site.run.now() + 30s; !site.IsProtected(); Pass(site, 50ms))
     site.run.Require(site.run.now() < limit, "the mate does not catch up while the storm lasts");
+}
+
+// journal/bug-hiccup-collapses-the-peak.md. These are a hundredth of the peak, on a processor that has little to spare.
+void PreparePeak(Plan& plan, Variant /*variant*/) {
+  SetPeers(plan, 200,
+           {.sack_delay = 200ms, .rto_min = 120ms, .rto_max = 120ms, .heartbeat_interval = 30s, .give_up_after = 1min});
+  for (PeerProfile& peer : plan.peers) peer.addresses = plan.peers[peer.port % 4].addresses;
+  plan.weather[Index(Wire::kPeers)] = {.latency = 100us};
+  plan.correspondence = {.largest = 250, .answer_percent = 0};
+  plan.between_bursts = 1h;
+  plan.storm = {.per_packet = 80us, .between_writes = 1h};
+}
+
+void OfferThePeak(Site& site, Duration length) {
+  constexpr Duration kBetweenLetters = 400us;
+  for (const Instant end = site.run.now() + length; site.run.now() < end; Pass(site, kBetweenLetters)) {
+    Peer& peer = site.peers[site.run.dice.Below(site.peers.size())];
+    peer.Act([&](PeerAssociation& association) {
+      association.Queue(site.ledger.WriteInbound(peer.conversation(), {.size = 250}));
+    });
+    site.applications().front()->Write(1);
+  }
+}
+
+void TakeAThirdOfTheProcessor(Site& site, Variant variant) {
+  constexpr Duration kLongestWait = 500ms;
+  site.circumstances.overloaded = false;
+  OfferThePeak(site, 2s);
+  const Duration usual = site.plan.storm->per_packet;
+  for (Machine* machine : site.machines)
+    machine->processor.per_packet = variant == Variant::kBug ? usual * 3 / 2 : usual;
+  OfferThePeak(site, 2s);
+  for (Machine* machine : site.machines) machine->processor.per_packet = usual;
+  OfferThePeak(site, 3s);
+  site.run.Require(site.ledger.worst_stall() <= kLongestWait,
+                   "a letter waits {:.0f} ms, in a hiccup that sharing packets makes up for",
+                   Milliseconds(site.ledger.worst_stall()));
 }
 
 // journal/sharing-a-slow-link.md. The commit takes the link for longer than these peers bear silence.
@@ -298,6 +335,7 @@ const std::map<std::string, KnownStall>& KnownStalls() {
       {"memory-alone", {PrepareMemoryAlone, CutPowerBeforeASlowFirstSync}},
       {"mute-holder", {PrepareOneAddress, MutePrimary}},
       {"rejoin-in-a-storm", {PrepareStormOnAThinLink, RestartPrimary}},
+      {"hiccup", {PreparePeak, TakeAThirdOfTheProcessor}},
       {"large-commit", {PrepareLargeCommit, CommitAtOnce}},
   };
   stalls.merge(LongQueues());

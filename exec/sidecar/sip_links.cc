@@ -44,7 +44,7 @@ void SipLinks::Note(Request request, ByteView message) {
   const SipMessage sip(message);
   if (!sip.is_request()) return;
   const uint64_t transaction = TransactionOf(sip);
-  if (const Request* const known = Find(transaction); known && !known->is_own) request = *known;
+  if (const Request* const known = Find(transaction); known && known->link == request.link) request = *known;
   if (recent_.size() == kMostRemembered) {
     has_forgotten_ = !earlier_.empty();
     earlier_ = std::exchange(recent_, {});

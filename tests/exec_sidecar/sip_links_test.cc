@@ -73,6 +73,12 @@ TEST_F(SipLinksTest, ResponseToAnOwnRequestStaysWhereItIsWritten) {
   EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z2", kNeighbour), kNeighbour);
 }
 
+TEST_F(SipLinksTest, RequestThatIsRepeatedOnANewLinkIsAnsweredThere) {
+  sip_.OnInherited(kGone, RequestWith("10.0.0.1;branch=z1"));
+  sip_.OnGiven(kFirst, RequestWith("10.0.0.1;branch=z1"));
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kFirst);
+}
+
 TEST_F(SipLinksTest, PeerThatCopiesABranchDoesNotGetTheResponse) {
   sip_.OnGiven(kFirst, RequestWith("10.0.0.1;branch=z1"));
   sip_.OnGiven(kFar, RequestWith("10.0.0.1;branch=z1"));

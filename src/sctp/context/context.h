@@ -80,7 +80,7 @@ struct Context {
   }
   // Does `task` now, or else on the loop after the join, unless the association has ended by then.
   void DoOnLoop(AssociationId id, auto task) { is_forked() ? referrals.Add(id, std::move(task)) : task(); }
-  PeerUsage& UsageOf(const Tcb& tcb) const { return part ? part->UsageOf(tcb) : *tcb.account.account; }
+  PeerCounters& CountersOf(const Tcb& tcb) const { return part ? part->CountersOf(tcb) : tcb.account->counters; }
 
   bool MatesAddressIsUsable() const {
     return startup.addresses_move || common.mate_serves_since != kNever || common.holds_mates_address;

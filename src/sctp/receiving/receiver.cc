@@ -30,7 +30,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     if (incoming.may_be_a_copy()) return std::nullopt;  // The peer sent it only once.
     if (parked_ && parked_->tsn() == tsn) OnCopyOfParkedProbe();
     ++context_.counters.duplicate_chunks;
-    ++context_.UsageOf(tcb_).counters.duplicate_chunks;
+    ++context_.CountersOf(tcb_).duplicate_chunks;
     if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
     return std::nullopt;
   }
@@ -76,7 +76,7 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
                   Objection{wire::CauseCode::kOutOfResource}};
   }
   ++context_.counters.refused_chunks;
-  ++context_.UsageOf(tcb_).counters.refused_chunks;
+  ++context_.CountersOf(tcb_).refused_chunks;
   if (tsn == received.cumulative().next() && data.payload.size() <= tcb_.group.path_mtu) {
     kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload), context_.now});
   }

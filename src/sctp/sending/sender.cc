@@ -171,7 +171,7 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   }
   if (tsn != outstanding_.horizon()) {
     ++context_.counters.retransmitted_chunks;
-    ++context_.UsageOf(tcb_).counters.retransmitted_chunks;
+    ++context_.CountersOf(tcb_).retransmitted_chunks;
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
   const bool is_earliest = tsn == earliest();

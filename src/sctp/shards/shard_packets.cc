@@ -115,7 +115,7 @@ void Shard::Leave(const OwnPacket& packet) {
 }
 
 void Shard::Charge(const Tcb& tcb, Duration work) {
-  Duration& in_this_fork = context_.UsageOf(tcb).unpaid_work;
+  Duration& in_this_fork = context_.part->TrafficOf(tcb).unpaid_work;
   const Duration until_worth_it = kWorthCharging - tcb.account->unpaid_work;
   const bool was_listed = in_this_fork > 0s && in_this_fork >= until_worth_it;
   in_this_fork += work;

@@ -4,14 +4,6 @@
 
 namespace hitless::sctp {
 
-void PeerUsage::operator+=(const PeerUsage& more) {
-  held_bytes += more.held_bytes;
-  unread.bytes += more.unread.bytes;
-  unread.messages += more.unread.messages;
-  AddCounters(counters, more.counters);
-  unpaid_work += more.unpaid_work;
-}
-
 PeerAccount* PeerAccounts::Find(std::string_view name) const {
   const auto found = by_name_.find(name);
   return found == by_name_.end() ? nullptr : found->second.get();
@@ -84,7 +76,7 @@ void PeerAccounts::RefundBequest(AssociationId closed, size_t bytes) {
   const auto found = bequests_.find(closed);
   if (found == bequests_.end()) return;
   Bequest& bequest = found->second;
-  Refund(bequest.unread, *bequest.tie.account, bytes);
+  Refund(bequest.unread, bequest.tie->unread, bytes);
   if (bequest.unread.bytes > 0) return;
   CloseIfEmpty(*bequest.tie.account);
   bequests_.erase(found);
@@ -97,9 +89,9 @@ void PeerAccounts::ClearUnread() {
 }
 
 // A snapshot may have restated a delivery before the association that it came from, and then it was never charged.
-void PeerAccounts::Refund(Unread& part, PeerUsage& account, size_t bytes) {
+void PeerAccounts::Refund(Unread& part, Unread& account, size_t bytes) {
   const Unread refund = bytes >= part.bytes ? part : Unread{bytes, std::min<size_t>(part.messages, 1)};
-  for (Unread* unread : {&part, &account.unread}) {
+  for (Unread* unread : {&part, &account}) {
     unread->bytes -= refund.bytes;
     unread->messages -= refund.messages;
   }

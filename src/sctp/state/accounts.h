@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "sctp/containers/prefetch.h"
 #include "sctp/types/affiliation.h"
 
 namespace hitless::sctp {
@@ -84,27 +85,42 @@ struct Unread {
   friend bool operator==(const Unread& a, const Unread& b) { return a.bytes == b.bytes; }
 };
 
-// What all of one peer's associations hold, and have done.
-struct PeerUsage {
-  Duration unpaid_work{};  // of packets that shards have taken, until it is charged to the peer's share
+// What some messages and packets add to a peer's account. Sizes are differences, and may wrap. A fork makes one for
+// each peer in each shard, which the loop then reads, so with the account's address it fills just one line of the
+// cache.
+struct PeerTraffic {
+  Duration unpaid_work{};
   size_t held_bytes = 0;
   Unread unread;
-  PeerCounters counters;
-
-  void operator+=(const PeerUsage& more);
+  uint64_t bytes_received = 0;
+  uint64_t bytes_sent = 0;
+  uint32_t messages_received = 0;
+  uint32_t messages_sent = 0;
 };
 
-struct PeerAccount : PeerUsage {
+// What all of one peer's associations hold, and have done.
+struct PeerAccount {
   size_t inbound_bytes() const { return held_bytes + unread.bytes; }
-  // Asks the cache for what a shard reads of it. The loop has written it since the last fork.
-  void Prefetch() const {
-    PrefetchLine(&held_bytes);
-    PrefetchLine(&is_held_back);
+  void operator+=(const PeerTraffic& more) {
+    unpaid_work += more.unpaid_work;
+    held_bytes += more.held_bytes;
+    unread.bytes += more.unread.bytes;
+    unread.messages += more.unread.messages;
+    counters.messages_received += more.messages_received;
+    counters.bytes_received += more.bytes_received;
+    counters.messages_sent += more.messages_sent;
+    counters.bytes_sent += more.bytes_sent;
   }
+  // Asks the cache for what a shard reads of it. The loop has written it since the last fork.
+  void Prefetch() const { PrefetchMembers(this, &counters); }
   // What a successor would know too. Operators are shown only this, so that no counter falls at a takeover.
   PeerCounters Replicated() const;
 
-  bool is_held_back = false;             // It has had its share, so no shard takes its packets.
+  bool is_held_back = false;  // It has had its share, so no shard takes its packets.
+  Duration unpaid_work{};     // of packets that shards have taken, until it is charged to the peer's share
+  size_t held_bytes = 0;
+  Unread unread;
+  PeerCounters counters;
   size_t associations = 0;               // with those that we are still dialling
   std::optional<PeerCounters> restated;  // by the last fact or snapshot that had them
   Affiliation peer;
@@ -146,7 +162,7 @@ class PeerAccounts {
   void ClearUnread();  // bequests too
 
   // Takes one message of `bytes` off `part`, and off the account that it is part of.
-  static void Refund(Unread& part, PeerUsage& account, size_t bytes);
+  static void Refund(Unread& part, Unread& account, size_t bytes);
 
  private:
   struct Bequest {

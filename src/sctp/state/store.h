@@ -156,9 +156,6 @@ class Store {
   bool On(const HorizonMoved& fact, StorePart* part = nullptr);
   bool On(const SendsAcknowledged& fact, StorePart* part = nullptr);
   Totals& TotalsIn(StorePart* part) { return part ? part->totals_ : totals_; }
-  static PeerUsage& UsageOf(const Tcb& tcb, StorePart* part) {
-    return part ? part->UsageOf(tcb) : *tcb.account.account;
-  }
   Tcb* TouchIfUp(AssociationId id, StorePart* part = nullptr);
   void Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk, StorePart* part = nullptr);
   void OnHeldChanged(const Tcb& tcb, size_t before, StorePart* part = nullptr);

@@ -1,4 +1,5 @@
 #include "sctp/state/store.h"
+#include "sctp/types/counters.h"
 
 namespace hitless::sctp {
 namespace {
@@ -18,8 +19,16 @@ void NoteProtocol(Tcb& tcb, uint32_t payload_protocol) {
   if (const Protocol named = ProtocolOfPayload(payload_protocol); named > tcb.protocol) tcb.protocol = named;
 }
 
-void AddUnread(Tcb& tcb, PeerUsage& peer, size_t bytes) {
-  for (Unread* unread : {&tcb.unread, &peer.unread}) {
+// `change` is handed the peer's PeerTraffic, and may only add to it.
+void Account(const Tcb& tcb, StorePart* part, auto&& change) {
+  if (part) return change(part->TrafficOf(tcb));
+  PeerTraffic traffic;
+  change(traffic);
+  *tcb.account.account += traffic;
+}
+
+void AddUnread(Tcb& tcb, Unread& peers, size_t bytes) {
+  for (Unread* unread : {&tcb.unread, &peers}) {
     unread->bytes += bytes;
     ++unread->messages;
   }
@@ -59,11 +68,11 @@ std::span<const WindowRefund> Store::Fork(size_t shard, StorePart& part) {
 void Store::Join(StorePart& part) {
   has_deferred_ = false;
   PrefetchAll(part.peers_);
-  for (const auto& [account, usage] : part.peers_) PrefetchForWriting(account);
-
-  for (const auto& [account, usage] : part.peers_) *account += usage;
+  for (const auto& [account, traffic] : part.peers_) ClaimMembers(account, &account->counters.retransmitted_chunks);
+  for (const auto& [account, traffic] : part.peers_) *account += traffic;
   part.peers_.clear();
-  part.latest_ = {};
+  for (const auto& [account, counters] : part.counters_) AddCounters(account->counters, counters);
+  part.counters_.clear();
   table_.AddTouches(std::exchange(part.touches_, 0));
 
   Totals& added = part.totals_;
@@ -92,12 +101,14 @@ void Store::Deliver(Tcb& tcb, Message&& message, Extent tsns, StorePart* part) {
   if (!message.unordered) tcb.inbound.next_ssn.Advance(message.stream);
   TotalsIn(part).stream_bytes += tcb.inbound.next_ssn.extra_bytes() - stream_bytes;
   NoteProtocol(tcb, message.payload_protocol);
-  PeerUsage& peer = UsageOf(tcb, part);
-  ++peer.counters.messages_received;
-  peer.counters.bytes_received += message.payload.size();
+  const size_t size = message.payload.size();
   // A forked shard may make its next SACK before the user hears of the message, and must not offer that room.
-  TotalsIn(part).unread_bytes += Charge(message.payload.size());
-  AddUnread(tcb, peer, Charge(message.payload.size()));
+  TotalsIn(part).unread_bytes += Charge(size);
+  Account(tcb, part, [&](PeerTraffic& peer) {
+    ++peer.messages_received;
+    peer.bytes_received += size;
+    AddUnread(tcb, peer.unread, Charge(size));
+  });
   SinkOf(part).OnMessage(tcb.application, tcb.id, std::move(message), tsns);
 }
 
@@ -109,7 +120,7 @@ void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk, StorePart* part) {
 
 void Store::OnHeldChanged(const Tcb& tcb, size_t before, StorePart* part) {
   TotalsIn(part).held_bytes += tcb.held.bytes() - before;
-  UsageOf(tcb, part).held_bytes += tcb.held.bytes() - before;
+  Account(tcb, part, [&](PeerTraffic& peer) { peer.held_bytes += tcb.held.bytes() - before; });
 }
 
 bool Store::On(MessageReceived fact, StorePart* part) {
@@ -182,9 +193,10 @@ bool Store::On(SendQueued fact, StorePart* part) {
   };
   if (!ChangeSendQueue(tcb, push, part)) return false;
   NoteProtocol(*tcb, payload_protocol);
-  PeerCounters& counters = UsageOf(*tcb, part).counters;
-  ++counters.messages_sent;
-  counters.bytes_sent += size;
+  Account(*tcb, part, [&](PeerTraffic& peer) {
+    ++peer.messages_sent;
+    peer.bytes_sent += size;
+  });
   return true;
 }
 
@@ -239,7 +251,7 @@ bool Store::MoveChunks(Store& from, AssociationId id, Extent range) {
 
 void Store::ChargeUnread(AssociationId id, size_t bytes) {
   totals_.unread_bytes += bytes;
-  if (Tcb* const tcb = table_.Find(id)) AddUnread(*tcb, *tcb->account.account, bytes);
+  if (Tcb* const tcb = table_.Find(id)) AddUnread(*tcb, tcb->account->unread, bytes);
 }
 
 void Store::ClearUnread() {
@@ -262,7 +274,8 @@ void Store::Refund(AssociationId id, size_t bytes, StorePart* part) {
   Tcb* const tcb = table_.Find(id);
   if (!tcb && part) return part->refunds_of_closed_.push_back({id, bytes});
   TotalsIn(part).unread_bytes -= bytes;
-  tcb ? PeerAccounts::Refund(tcb->unread, UsageOf(*tcb, part), bytes) : accounts_.RefundBequest(id, bytes);
+  if (!tcb) return accounts_.RefundBequest(id, bytes);
+  Account(*tcb, part, [&](PeerTraffic& peer) { PeerAccounts::Refund(tcb->unread, peer.unread, bytes); });
 }
 
 }  // namespace hitless::sctp

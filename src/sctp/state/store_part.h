@@ -35,35 +35,46 @@ class Totals {
 // All that some facts do beyond their own associations, kept for Store::Join. Sizes are differences here, and may wrap.
 class StorePart {
  public:
-  // The loop has read them last. PushForOtherThread sees to those after the first few.
+  // The loop has read them last. TrafficOf sees to those after the first few.
   void Prefetch() const {
-    if (peers_.capacity() > 0) ClaimMembers(peers_.data(), peers_.data() + std::min<size_t>(peers_.capacity(), 8));
+    if (peers_.capacity() > 0)
+      ClaimMembers(peers_.data(), peers_.data() + std::min<size_t>(peers_.capacity(), kClaimedAhead));
   }
-  PeerUsage& UsageOf(const Tcb& tcb) {
+  PeerTraffic& TrafficOf(const Tcb& tcb) {
     PeerAccount* const account = tcb.account.account.get();
-    if (account == latest_.first) return *latest_.second;
-    uint32_t& place = places_[tcb.account.number % kPlaces];
-    if (place >= peers_.size() || peers_[place].first != account) {
-      place = peers_.size();
-      PushForOtherThread(peers_, {account, kNoUsage});
-    }
-    latest_ = {account, &peers_[place].second};
-    return *latest_.second;
+    uint16_t& place = places_[tcb.account.number % kPlaces];
+    if (place < peers_.size() && peers_[place].account == account) return peers_[place].traffic;
+    place = static_cast<uint16_t>(peers_.size());
+    PrefetchForWriting(peers_.data() + std::min(peers_.size() + kClaimedAhead, peers_.capacity()));
+    Peer& added = peers_.emplace_back();
+    added.account = account;
+    return added.traffic;
+  }
+  // For what is counted only when something is amiss.
+  PeerCounters& CountersOf(const Tcb& tcb) {
+    PeerAccount* const account = tcb.account.account.get();
+    if (counters_.empty() || counters_.back().first != account) counters_.emplace_back(account, PeerCounters{});
+    return counters_.back().second;
   }
 
  private:
   friend class Store;
 
   static constexpr size_t kPlaces = 4096;
-  static constexpr PeerUsage kNoUsage{};
+  static constexpr size_t kClaimedAhead = 4;
+
+  struct alignas(kCacheLine) Peer {
+    PeerAccount* account = nullptr;
+    PeerTraffic traffic;
+  };
 
   std::unique_ptr<UserPart> user_;
   size_t shards_ = 0;  // that it was made for
   std::vector<WindowRefund> refunds_;
   Totals totals_;
-  std::vector<std::pair<PeerAccount*, PeerUsage>> peers_;          // A peer may be here more than once.
-  std::vector<uint32_t> places_ = std::vector<uint32_t>(kPlaces);  // where there it may be, by its number
-  std::pair<const PeerAccount*, PeerUsage*> latest_;
+  std::vector<Peer> peers_;                                        // A peer may be here more than once.
+  std::vector<uint16_t> places_ = std::vector<uint16_t>(kPlaces);  // where there it may be, by its number
+  std::vector<std::pair<PeerAccount*, PeerCounters>> counters_;
   uint64_t touches_ = 0;
   std::vector<WindowRefund> refunds_of_closed_;
 };

@@ -19,9 +19,9 @@ bool IsLateForSack(const Context& context) {
 Association::Association(Context& context, const Tcb& tcb)
     : context_(context),
       tcb_(tcb),
-      paths_(context, tcb),
       receiver_(context, tcb, paths_),
       sender_(context, tcb, paths_),
+      paths_(context, tcb),
       heartbeats_(context, tcb, paths_),
       steerer_(context, tcb, paths_),
       closer_(context, tcb, paths_) {}

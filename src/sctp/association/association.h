@@ -59,8 +59,8 @@ class Association {
   void EndSteady() { paths_.EndSteady(); }
   // After a packet: whether Flush would do nothing before those two deadlines.
   bool CanSkipFlush();
-  // Asks the cache for all of it that a steady association uses.
-  void Prefetch() const { ClaimMembers(this, &heartbeats_); }
+  // Asks the cache for all of it that a steady association uses, and for what its owner keeps just before it.
+  void Prefetch(const void* from) const { ClaimMembers(from, paths_.end_of_steady_part()); }
   // The next step, for a Flush.
   void PrefetchQueues() const {
     sender_.PrefetchQueues();
@@ -141,9 +141,9 @@ class Association {
   bool more_to_send_ = false;
   bool peer_has_spoken_ = false;  // other than by a COOKIE ECHO
   Detour detour_ = Detour::kNone;
-  Paths paths_;
   Receiver receiver_;
   Sender sender_;
+  Paths paths_;  // Those two only keep its address while they are made.
   Heartbeats heartbeats_;
   Steerer steerer_;
   [[no_unique_address]] Closer closer_;  // The next three fit in its padding.

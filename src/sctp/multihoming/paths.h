@@ -133,6 +133,10 @@ class Paths {
   void EndSteady() { steady_best_.reset(); }
 
   std::vector<PathStatus> Describe() const;
+  // For a prefetch: messages read no further than the first path's `answered_at`, if that is the best.
+  const void* end_of_steady_part() const {
+    return reinterpret_cast<const char*>(&paths_) + sizeof(size_t) + sizeof(Path) / 2;
+  }
 
  private:
   bool HasFailedSelfTest(const Path& path) const;
@@ -148,11 +152,11 @@ class Paths {
 
   Context& context_;
   const Tcb& tcb_;
-  absl::InlinedVector<Destination, 1> destinations_;
-  absl::InlinedVector<Path, 2> paths_;  // in the order of PathsOf
   uint32_t errors_ = 0;
   std::optional<uint8_t> steady_best_;  // an index into `paths_`
-  Instant silent_at_ = kLongAgo;        // when they were last counted
+  absl::InlinedVector<Destination, 1> destinations_;
+  absl::InlinedVector<Path, 2> paths_;  // in the order of PathsOf
+  Instant silent_at_ = kLongAgo;        // when `errors_` were last counted
 };
 
 }  // namespace hitless::sctp

@@ -31,7 +31,8 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     if (parked_ && parked_->tsn() == tsn) OnCopyOfParkedProbe();
     ++context_.counters.duplicate_chunks;
     ++context_.CountersOf(tcb_).duplicate_chunks;
-    if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
+    if (!duplicates_) duplicates_ = std::make_unique<std::vector<wire::Tsn>>();
+    if (duplicates_->size() < kMaxDuplicatesReported) duplicates_->push_back(data.tsn);
     return std::nullopt;
   }
   if (data.stream >= tcb_.inbound.next_ssn.size() && received.CanAdd(tsn)) {  // RFC 9260, 6.5
@@ -181,7 +182,7 @@ wire::Sack Receiver::MakeSack() {
     if (last == received.highest() && HidesNewestChunk()) last = Previous(last);
     if (has_room() && !hole_watch_.hides_gaps() && first <= last) sack.gaps.push_back({offset(first), offset(last)});
   }
-  for (const wire::Tsn duplicate : duplicates_) {
+  for (const wire::Tsn duplicate : duplicates_ ? *duplicates_ : std::span<wire::Tsn>()) {
     if (has_room()) sack.duplicates.push_back(duplicate);
   }
   return sack;
@@ -196,7 +197,7 @@ void Receiver::WriteSack(Bundler& bundler, ReplyPath::Saving saving) {
           : sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
   received.ranges().empty() ? brake_.reset() : CountReportOfHole(path);
   delay_.OnSackSent();
-  duplicates_.clear();
+  duplicates_.reset();
   bytes_since_sack_ = 0;
   sack_due_ = peer_waits_ = braking_ = false;
 }

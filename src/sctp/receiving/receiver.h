@@ -90,9 +90,9 @@ class Receiver {
   ReceiveWindow window_;
   HoleWatch hole_watch_;
   SackDelay delay_;
-  std::vector<wire::Tsn> duplicates_;
-  std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us
-  std::unique_ptr<HoleBrake> brake_;       // while there is a hole
+  std::unique_ptr<std::vector<wire::Tsn>> duplicates_;  // until the next SACK
+  std::unique_ptr<KeptProbe> kept_probe_;               // not acknowledged, so it need not survive us
+  std::unique_ptr<HoleBrake> brake_;                    // while there is a hole
   std::unique_ptr<ParkedProbe> parked_;
   uint32_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;

@@ -116,7 +116,7 @@ void AssociationTable::Send(std::unique_ptr<Sends> sends) {
 void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
   for (const Tcb* tcb : tcbs) tcb->PrefetchForPacket();
   for (const auto hint : {&Shard::ExpectPacket, &Shard::ExpectPacketsAssociation, &Shard::ExpectPacketsChunks}) {
-    for (const Tcb* tcb : tcbs) (ShardFor(tcb->id).*hint)(*tcb);
+    for (const Tcb* tcb : tcbs) (ShardFor(tcb->id).*hint)(*tcb, /*has_sack=*/true);
   }
 }
 

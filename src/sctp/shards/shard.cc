@@ -40,6 +40,12 @@ bool Shard::Survives(const Tcb& tcb, auto&& work) {
   return false;
 }
 
+void Shard::ExpectEntries(const auto& list, auto&& is_due) const {
+  size_t due = 0;
+  for (; due < std::min(list.size(), kAssociationsPerTurn) && is_due(list[due]); ++due) entries_.Prefetch(list[due].id);
+  for (size_t index = 0; index < due; ++index) PrefetchForWriting(entries_.Find(list[index].id));
+}
+
 Shard::Entry& Shard::Add(const Tcb& tcb) { return entries_.Add(tcb.id, std::make_unique<Entry>(context_, tcb)); }
 
 Association& Shard::Begin(const Tcb& tcb) {
@@ -127,12 +133,9 @@ bool Shard::DelaysSend(const Tcb& tcb, size_t size) {
 }
 
 void Shard::EnqueueDelayedSends() {
-  constexpr size_t kAhead = 12;
+  ExpectEntries(delayed_sends_,
+                [&](const Waiting& each) { return each.since + context_.common.extra_send_delay <= context_.now; });
   for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSend() <= context_.now; ++due, ++first_delayed_send_) {
-    if (delayed_sends_.size() > 2 * kAhead) {
-      entries_.Prefetch(delayed_sends_[2 * kAhead].id);
-      PrefetchForWriting(entries_.Find(delayed_sends_[kAhead].id));
-    }
     const AssociationId id = delayed_sends_.PopFront().id;
     Entry* const entry = entries_.Find(id);
     if (entry && entry->delayed_bytes > 0 && entry->delayed_as == first_delayed_send_) Enqueue(*entry, id);
@@ -154,35 +157,6 @@ const Association* Shard::Find(AssociationId id) const {
   return entry ? &entry->association : nullptr;
 }
 
-void Shard::ExpectLookup(AssociationId id) const {
-  context_.store.table().ExpectId(id);
-  entries_.Prefetch(id);
-}
-
-void Shard::ExpectPacket(const Tcb& tcb) const {
-  ExpectLookup(tcb.id);
-  tcb.outbound.PrefetchEnds();
-  tcb.account->Prefetch();
-}
-
-void Shard::ExpectPacketsAssociation(const Tcb& tcb) const {
-  if (const Entry* const entry = entries_.Find(tcb.id)) entry->Prefetch();
-  tcb.outbound.PrefetchOldestPayloads();
-}
-
-void Shard::ExpectPacketsChunks(const Tcb& tcb) const {
-  if (const Entry* const entry = entries_.Find(tcb.id)) entry->association.sender().outstanding().Prefetch();
-}
-
-void Shard::ExpectSend(AssociationId id) const {
-  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->PrefetchForSend();
-  PrefetchForWriting(entries_.Find(id));
-}
-
-void Shard::ExpectSendsSlot(AssociationId id) const {
-  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->outbound.PrefetchNextSlot();
-}
-
 void Shard::Enqueue(Entry& entry, AssociationId id) {
   if (!std::exchange(entry.queued, true)) queue_.PushBack({id, context_.now});
 }
@@ -197,12 +171,8 @@ void Shard::EnqueueDue() {
 
 // They have waited for company already, so they overtake the associations that are lingering, but none that is overdue.
 void Shard::EnqueueDelayedSacks(Duration linger) {
-  constexpr size_t kAhead = 12;
+  ExpectEntries(delayed_sacks_, [&](const DelayedSack& each) { return each.due_at <= context_.now; });
   for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSack() <= context_.now; ++due) {
-    if (delayed_sacks_.size() > 2 * kAhead) {
-      entries_.Prefetch(delayed_sacks_[2 * kAhead].id);
-      PrefetchForWriting(entries_.Find(delayed_sacks_[kAhead].id));
-    }
     const AssociationId id = delayed_sacks_.PopFront().id;
     Entry* const entry = entries_.Find(id);
     if (!entry || entry->sack_listed_for > context_.now) continue;
@@ -234,10 +204,8 @@ void Shard::Flush(Duration linger) {
   const uint64_t packet_limit = packets + kPacketsPerTurn;
   size_t done = 0;
   const auto id_at = [&](size_t index) { return queue_[index - done].id; };
-  const auto with_entry = [&](auto hint) {
-    return [&, hint](size_t index) {
-      if (const Entry* const entry = entries_.Find(id_at(index))) hint(*entry);
-    };
+  const auto with_id = [&](void (Shard::*hint)(AssociationId) const) {
+    return [&, hint](size_t index) { (this->*hint)(id_at(index)); };
   };
   Pipeline(
       CountDue(linger),
@@ -246,10 +214,8 @@ void Shard::Flush(Duration linger) {
         ++done;
         return packets < packet_limit;
       },
-      [&](size_t index) { ExpectLookup(id_at(index)); }, with_entry([](const Entry& entry) { entry.Prefetch(); }),
-      with_entry([](const Entry& entry) { entry.association.tcb().PrefetchForPacket(); }),
-      with_entry([](const Entry& entry) { entry.association.PrefetchQueues(); }),
-      with_entry([](const Entry& entry) { entry.association.sender().PrefetchUnsent(); }));
+      with_id(&Shard::ExpectLookup), with_id(&Shard::ExpectFlush), with_id(&Shard::ExpectFlushsQueues),
+      with_id(&Shard::ExpectFlushsPayloads));
 }
 
 void Shard::FlushNext(Duration linger, uint64_t packet_limit) {

@@ -39,13 +39,17 @@ class alignas(kCacheLine) Shard {
   void OnWindowOpened(AssociationId id);
   const Association* Find(AssociationId id) const;
   void Erase(AssociationId id) { entries_.Erase(id); }
+  // shard_lookahead.cc
   // The steps of a Pipeline, for one of its own associations. The first serves all, and a packet's follow its TCB.
   void ExpectLookup(AssociationId id) const;
-  void ExpectPacket(const Tcb& tcb) const;
-  void ExpectPacketsAssociation(const Tcb& tcb) const;
-  void ExpectPacketsChunks(const Tcb& tcb) const;
+  void ExpectPacket(const Tcb& tcb, bool has_sack) const;
+  void ExpectPacketsAssociation(const Tcb& tcb, bool has_sack) const;
+  void ExpectPacketsChunks(const Tcb& tcb, bool has_sack) const;
   void ExpectSend(AssociationId id) const;
   void ExpectSendsSlot(AssociationId id) const;
+  void ExpectFlush(AssociationId id) const;
+  void ExpectFlushsQueues(AssociationId id) const;
+  void ExpectFlushsPayloads(AssociationId id) const;
   void Flush(Duration linger);
   // When to be flushed again. It is for the loop, after each Flush.
   Instant EndTurn(Duration linger);
@@ -68,10 +72,7 @@ class alignas(kCacheLine) Shard {
   struct Entry {
     Entry(Context& context, const Tcb& tcb) : timer(tcb.id.value), association(context, tcb) {}
 
-    void Prefetch() const {
-      PrefetchForWriting(this);
-      association.Prefetch();
-    }
+    void Prefetch() const { association.Prefetch(/*from=*/this); }
 
     bool queued = false;
     uint16_t delayed_bytes = 0;        // of sends, since the last flush
@@ -116,6 +117,8 @@ class alignas(kCacheLine) Shard {
 
   // Returns false if the association has ended through `work`, or is about to.
   bool Survives(const Tcb& tcb, auto&& work);
+  // Asks the cache for the first line of the entries at the front of a list.
+  void ExpectEntries(const auto& list, auto&& is_due) const;
   Entry& Add(const Tcb& tcb);
   Entry& Wake(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
   // Returns false, having done nothing, unless the association has predicted the packet.

@@ -36,10 +36,11 @@ void Shard::TakePackets(const DealtPackets& dealt) {
   ListOwn(dealt);
   const std::span<OwnPacket> own = reading_.own;
   const TcbTable& table = context_.store.table();
-  const auto with_tcb = [&](auto hint) {
-    return [=](size_t index) {
+  const auto with_tcb = [&](void (Shard::*hint)(const Tcb&, bool) const) {
+    return [=, this](size_t index) {
       const OwnPacket& packet = own[index];
-      if (packet.tcb) hint(*packet.tcb, wire::SeemsToBeginWith(wire::ChunkType::kSack, packet.datagram->packet));
+      if (packet.tcb)
+        (this->*hint)(*packet.tcb, wire::SeemsToBeginWith(wire::ChunkType::kSack, packet.datagram->packet));
     };
   };
   Pipeline(
@@ -53,18 +54,8 @@ void Shard::TakePackets(const DealtPackets& dealt) {
       [&](size_t index) {
         if ((own[index].tcb = table.FindByKey(KeyOf(*own[index].datagram)))) own[index].tcb->PrefetchForPacket();
       },
-      with_tcb([this](const Tcb& tcb, bool has_sack) {
-        ExpectLookup(tcb.id);
-        tcb.account->Prefetch();
-        if (has_sack) tcb.outbound.PrefetchOldestSlots();
-      }),
-      with_tcb([this](const Tcb& tcb, bool has_sack) {
-        if (const Entry* const entry = entries_.Find(tcb.id)) entry->Prefetch();
-        if (has_sack) tcb.outbound.PrefetchOldestPayloads();
-      }),
-      with_tcb([this](const Tcb& tcb, bool has_sack) {
-        if (has_sack) ExpectPacketsChunks(tcb);
-      }));
+      with_tcb(&Shard::ExpectPacket), with_tcb(&Shard::ExpectPacketsAssociation),
+      with_tcb(&Shard::ExpectPacketsChunks));
   reading_.own.clear();
   reading_.left_tags.clear();
   reading_.spent.clear();

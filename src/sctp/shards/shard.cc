@@ -214,11 +214,8 @@ void Shard::Flush(Duration linger) {
         ++done;
         return packets < packet_limit;
       },
-      with_id(&Shard::ExpectLookup), with_id(&Shard::ExpectFlush),
-      [&](size_t index) {
-        if (const Tcb* const tcb = context_.store.table().Find(id_at(index))) output_.ExpectLater(*tcb);
-      },
-      [](size_t) {}, with_id(&Shard::ExpectFlushsQueues), with_id(&Shard::ExpectFlushsPayloads));
+      with_id(&Shard::ExpectLookup), with_id(&Shard::ExpectFlush), with_id(&Shard::ExpectFlushsQueues),
+      with_id(&Shard::ExpectFlushsPayloads));
 }
 
 void Shard::FlushNext(Duration linger, uint64_t packet_limit) {

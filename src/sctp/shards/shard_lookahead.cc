@@ -36,6 +36,7 @@ void Shard::ExpectSendsSlot(AssociationId id) const {
 
 void Shard::ExpectFlush(AssociationId id) const {
   if (const Entry* const entry = entries_.Find(id)) entry->Prefetch();
+  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->PrefetchForPacket();
 }
 
 void Shard::ExpectFlushsQueues(AssociationId id) const {

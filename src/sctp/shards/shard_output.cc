@@ -24,7 +24,6 @@ void ShardOutput::Record(const Fact& fact) { HITLESS_ASSERT(RecordIfItFits(fact)
 bool ShardOutput::RecordIfItFits(const Fact& fact) {
   const AssertionsThrow never(false);
   if (!is_forked_) return outlets_.recorder.RecordIfItFits(fact);
-  Midway();
   if (!outlets_.store.Apply(fact, part_)) return false;
   AppendRecord(facts_, fact);
   return true;
@@ -38,7 +37,6 @@ void ShardOutput::RecordAndMove(T fact) {
   const bool fits = [&] {
     const AssertionsThrow never(false);
     AppendFreshRecord(facts_, fact);
-    Midway();
     return outlets_.store.Apply(std::move(fact), part_);
   }();
   if (!fits) facts_.Retract(facts_.size() - before);

@@ -32,21 +32,12 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   // As in ShardHost, which first does what it can.
   bool IsAwaitedBySnapshot(const Tcb& tcb) const { return !outlets_.host->PrepareFollowers(shard_, tcb); }
 
-  // Asks the cache for that TCB with the next fact or packet, and so in the middle of the work on another.
-  void ExpectLater(const Tcb& tcb) {
-    Midway();
-    later_ = &tcb;
-  }
-
   void Record(const Fact& fact) override;
   bool RecordIfItFits(const Fact& fact) override;
   void RecordFresh(MessageReceived&& fact) override;
   void RecordFresh(SendQueued&& fact) override;
   FormatLevel format() const override { return outlets_.recorder.format(); }
-  void Send(const Datagram& datagram) override {
-    Midway();
-    sink_->Send(datagram);
-  }
+  void Send(const Datagram& datagram) override { sink_->Send(datagram); }
   void SendAfterBarrier(const Datagram& datagram) override { sink_->SendAfterBarrier(datagram); }
   GateMark MarkTurn() override { return sink_->MarkTurn(); }
   void SendWith(GateMark turn, const Datagram& datagram) override { sink_->SendWith(turn, datagram); }
@@ -63,11 +54,6 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   template <typename T>
   void RecordAndMove(T fact);
 
-  void Midway() {
-    if (later_) std::exchange(later_, nullptr)->PrefetchForPacket();
-  }
-
-  const Tcb* later_ = nullptr;
   const Outlets outlets_;
   const size_t shard_;
   bool is_forked_ = false;

@@ -52,9 +52,9 @@ void Shard::TakePackets(const DealtPackets& dealt) {
       [&](size_t index) { PrefetchPacket(*own[index].datagram); },
       [&](size_t index) { table.ExpectKey(KeyOf(*own[index].datagram)); },
       [&](size_t index) {
-        if ((own[index].tcb = table.FindByKey(KeyOf(*own[index].datagram)))) output_.ExpectLater(*own[index].tcb);
+        if ((own[index].tcb = table.FindByKey(KeyOf(*own[index].datagram)))) own[index].tcb->PrefetchForPacket();
       },
-      [](size_t) {}, with_tcb(&Shard::ExpectPacket), with_tcb(&Shard::ExpectPacketsAssociation),
+      with_tcb(&Shard::ExpectPacket), with_tcb(&Shard::ExpectPacketsAssociation),
       with_tcb(&Shard::ExpectPacketsChunks));
   reading_.own.clear();
   reading_.left_tags.clear();

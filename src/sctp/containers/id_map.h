@@ -54,16 +54,18 @@ class IdMap {
     return found ? found->get() : nullptr;
   }
   void DoubleShortcuts() {
+    mask_ = 2 * mask_ + 1;
     for (const Shortcut& shortcut : std::exchange(shortcuts_, std::vector<Shortcut>(2 * shortcuts_.size()))) {
       if (shortcut.object) ShortcutTo(shortcut.id) = shortcut;
     }
   }
-  const Shortcut& ShortcutTo(AssociationId id) const { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
-  Shortcut& ShortcutTo(AssociationId id) { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
+  const Shortcut& ShortcutTo(AssociationId id) const { return shortcuts_[id.value & mask_]; }
+  Shortcut& ShortcutTo(AssociationId id) { return shortcuts_[id.value & mask_]; }
 
   size_t shards_;
   SplitMap<AssociationId, std::unique_ptr<T>> objects_;
   std::vector<Shortcut> shortcuts_{kFewestShortcuts};
+  size_t mask_ = kFewestShortcuts - 1;
   size_t size_ = 0;
 };
 

@@ -28,21 +28,26 @@ class LookAhead {
   size_t size_ = 0;
 };
 
+// As integers, since the compiler does not find the difference of two pointers to members to be constant.
+[[gnu::always_inline]] inline size_t BytesBetween(const void* first, const void* end) {
+  return reinterpret_cast<uintptr_t>(end) - reinterpret_cast<uintptr_t>(first);
+}
+
 // Asks the cache for the members of one object from `first` up to, and without, `end`.
 [[gnu::always_inline]] inline void PrefetchMembers(const void* first, const void* end) {
   const char* const bytes = static_cast<const char*>(first);
-  const ptrdiff_t size = static_cast<const char*>(end) - bytes;
+  const size_t size = BytesBetween(first, end);
 #pragma GCC unroll 16
-  for (ptrdiff_t offset = 0; offset < size; offset += kCacheLine) PrefetchLine(bytes + offset);
+  for (size_t offset = 0; offset < size; offset += kCacheLine) PrefetchLine(bytes + offset);
   PrefetchLine(bytes + size - 1);
 }
 
 // The same for members of which some will be written. The shard may have run on another core last.
 [[gnu::always_inline]] inline void ClaimMembers(const void* first, const void* end) {
   const char* const bytes = static_cast<const char*>(first);
-  const ptrdiff_t size = static_cast<const char*>(end) - bytes;
+  const size_t size = BytesBetween(first, end);
 #pragma GCC unroll 16
-  for (ptrdiff_t offset = 0; offset < size; offset += kCacheLine) PrefetchForWriting(bytes + offset);
+  for (size_t offset = 0; offset < size; offset += kCacheLine) PrefetchForWriting(bytes + offset);
   PrefetchForWriting(bytes + size - 1);
 }
 

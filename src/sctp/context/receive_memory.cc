@@ -74,12 +74,14 @@ size_t ReceiveMemory::Room(const Tcb& tcb) const {
 }
 
 ReceiveMemory::Level ReceiveMemory::LevelFor(const Tcb& tcb) const {
+  if (IsWithinLimits(tcb)) return Level::kOrdinary;
   return std::max(OfNode().level(), OfPeer(tcb).level());
 }
 
 // The guarantee is for a peer whose messages wait to be read. It is not for one that opens associations to fill them
 // with chunks that make no message, or that closes them to begin anew.
 bool ReceiveMemory::IsBeyondGuarantee(const Tcb& tcb, size_t each) const {
+  if (IsWithinLimits(tcb)) return false;
   Budget peer = OfPeer(tcb);
   peer.inbound -= std::min(peer.unread, each * tcb.account->associations);
   return peer.level() == Level::kSpent;

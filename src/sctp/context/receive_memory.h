@@ -128,6 +128,11 @@ class ReceiveMemory {
   size_t LimitOfPeer(const Tcb& tcb) const {
     return tcb.peer.limits.receive_memory.value_or(config_.receive_memory / 2);
   }
+  // The usual case, in which no reserve is touched. Every DATA chunk and SACK asks.
+  bool IsWithinLimits(const Tcb& tcb) const {
+    return granted_.empty() && store_.inbound_bytes() <= config_.receive_memory &&
+           tcb.account->inbound_bytes() <= LimitOfPeer(tcb);
+  }
   Budget OfNode() const;
   Budget OfPeer(const Tcb& tcb) const;
   void StopWaiting(Borrower& borrower, const Loan& loan);

@@ -37,7 +37,7 @@ absl::InlinedVector<PathEnds, 8> PathsOf(const Config& config, const Control& co
 
 Route RouteOf(const Control& control, const PathEnds& path) {
   const IpAddress &from = control.local_addresses[path.local], &to = control.addresses.list[path.destination].ip;
-  return {from, to, control.UdpPortOf(from, to), control.identity.transport};
+  return {from, to, control.UdpPortOf(from, path.destination), control.identity.transport};
 }
 
 std::optional<Route> RouteLike(const Control& control, const Route& route) {

@@ -120,7 +120,7 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
 
 void Sender::MoveHorizon(Tsn horizon) {
   if (horizon <= tcb_.outbound.position().horizon) return;
-  context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
+  context_.recorder.RecordFresh(HorizonMoved{tcb_.id, horizon});
   cleared_in_ = {};
 }
 

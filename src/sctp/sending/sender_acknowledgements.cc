@@ -20,7 +20,7 @@ Outcome Sender::OnSackWithoutGaps(wire::Tsn wrapped, uint32_t window) {
                              outstanding_.all_in_flight() && !fast_recovery_until_ && !IsPeerWindowClosed() &&
                              window >= tcb_.max_fragment_size();
   if (!nothing_amiss) return OnSack({.cumulative = wrapped, .window = window});
-  context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
+  context_.recorder.RecordFresh(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
   timeouts_of_earliest_ = 0;
   peer_window_ = window;
   refused_ = position_unknown_ = false;

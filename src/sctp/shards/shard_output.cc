@@ -31,7 +31,7 @@ bool ShardOutput::RecordIfItFits(const Fact& fact) {
 
 // To count a second owner of the payload would take an atomic step, which waits until all of its bytes are written.
 template <typename T>
-void ShardOutput::RecordAndMove(T fact) {
+void ShardOutput::RecordAndMove(T& fact) {
   if (!is_forked_) return Record(std::move(fact));
   const size_t before = facts_.size();
   const bool fits = [&] {
@@ -43,9 +43,13 @@ void ShardOutput::RecordAndMove(T fact) {
   HITLESS_ASSERT(fits);
 }
 
-void ShardOutput::RecordFresh(MessageReceived&& fact) { RecordAndMove(std::move(fact)); }
+void ShardOutput::RecordFresh(MessageReceived&& fact) { RecordAndMove(fact); }
 
-void ShardOutput::RecordFresh(SendQueued&& fact) { RecordAndMove(std::move(fact)); }
+void ShardOutput::RecordFresh(SendQueued&& fact) { RecordAndMove(fact); }
+
+void ShardOutput::RecordFresh(HorizonMoved&& fact) { RecordAndMove(fact); }
+
+void ShardOutput::RecordFresh(SendsAcknowledged&& fact) { RecordAndMove(fact); }
 
 void ShardOutput::Write(Severity severity, std::string_view event, std::string_view message) {
   if (!is_forked_) return outlets_.log.Write(severity, event, message);

@@ -36,6 +36,8 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   bool RecordIfItFits(const Fact& fact) override;
   void RecordFresh(MessageReceived&& fact) override;
   void RecordFresh(SendQueued&& fact) override;
+  void RecordFresh(HorizonMoved&& fact) override;
+  void RecordFresh(SendsAcknowledged&& fact) override;
   FormatLevel format() const override { return outlets_.recorder.format(); }
   void Send(const Datagram& datagram) override { sink_->Send(datagram); }
   void SendAfterBarrier(const Datagram& datagram) override { sink_->SendAfterBarrier(datagram); }
@@ -52,7 +54,7 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   };
 
   template <typename T>
-  void RecordAndMove(T fact);
+  void RecordAndMove(T& fact);
 
   const Outlets outlets_;
   const size_t shard_;

@@ -169,6 +169,12 @@ struct Control {
   bool HasLocalAddress(const IpAddress& ip) const;
   // The peer must have that address.
   uint16_t UdpPortOf(const IpAddress& local, const IpAddress& remote) const;
+  // The same by the index of the peer's address. Hardly any peer has a port that is translated.
+  uint16_t UdpPortOf(const IpAddress& local, size_t destination) const {
+    const PeerAddress& remote = addresses.list[destination];
+    const auto& [second, third, fourth] = addresses.translated.ports;
+    return (second | third | fourth) == 0 ? remote.udp_port : UdpPortOf(local, remote.ip);
+  }
   // The addresses as they are once the peer has written from that port.
   PeerAddresses WithUdpPortOf(const Route& route) const;
   size_t FragmentSizeFor(uint16_t path_mtu) const;

@@ -252,9 +252,12 @@ class Recorder {
     Record(fact);
     return true;
   }
-  // The same as Record, for a message whose payload has only just been made. The store then takes that over.
+  // The same as Record for the facts of each message, with no variant. A payload must have only just been made, and
+  // the store takes it over.
   virtual void RecordFresh(MessageReceived&& fact) { Record(std::move(fact)); }
   virtual void RecordFresh(SendQueued&& fact) { Record(std::move(fact)); }
+  virtual void RecordFresh(HorizonMoved&& fact) { Record(fact); }
+  virtual void RecordFresh(SendsAcknowledged&& fact) { Record(fact); }
   // That is in force for the facts that it takes.
   virtual FormatLevel format() const { return kOldestFormat; }
 };

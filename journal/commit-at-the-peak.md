@@ -44,7 +44,7 @@ A new segment must have an association's image before any fact of it. So no pace
 A whole snapshot has 12 to 14 MB, and comes once a second. The primary's cores work a tenth more in its 400 ms, which is 4% of all their time.
 
 We guessed that it hurt because both disks met it at the same moment, and gave the standby shorter segments (181a61d6). The inbound p99 at 900,000/s was 39 and 38 ms with that, and 35 and 41 without.
-The 90th percentile rose by 8 ms at the primary's starts, and by 2 at the standby's. So the burst costs the primary's cores, and not the disks.
+The 90th percentile rose by 8 ms at the primary's starts, and by 3 at the standby's. So the burst costs the primary's cores, and not the disks.
 
 | what could still be done | why we did not |
 | --- | --- |

@@ -71,5 +71,7 @@ The second run failed all the same, with a wait of 723 ms. The survivor's only d
 ## The price
 
 - A gateway with 8,000 associations or more takes 384 MiB of its disk, or an eighth of the room if that is less, whatever its traffic.
+- A restart reads each unused file in thirteen places, to be sure that it is unused. With 20,000 associations and a light load, a start then took 378 and 438 ms, against 255 and 276 at 18691029.
+  Those reads are now asked for together, and it takes 288 and 300. The longest wait after both processes were killed was 761 and 856 ms before, 1,068 and 1,119 in between, and is 839 and 951.
 - Each measurement of the free room looks at every file. It took 27 ns a message at the peak, so it now comes after an eighth of the stock has been written, and no longer after each 4 MiB.
 - A stock that is ready sooner made `WalTest.FileThatSomebodyHasRemovedConfirmsNothingMore` fail once. The writer had left a removed file for the next without a look, and confirmed a batch. It now looks first.

@@ -150,6 +150,13 @@ struct Identity {
   std::set<size_t> unread_blocks;
 };
 
+// An unused file is read at all those places, and a restart would wait for each in turn, in a hundred files.
+void PrefetchRestOfIdentity(int file) {
+  for (size_t at = kBlockSize; at < WalFile::kSize; at *= 2)
+    posix_fadvise(file, static_cast<off_t>(at), kBlockSize, POSIX_FADV_WILLNEED);
+  posix_fadvise(file, kParityOffset, ParityBlocks::kSize, POSIX_FADV_WILLNEED);
+}
+
 // Any sector tells. It looks at doubling distances, so that damage to the first ones does not hide the file.
 Identity Identify(const std::filesystem::path& path, int file, Patience patience) {
   Identity identity;
@@ -160,6 +167,7 @@ Identity Identify(const std::filesystem::path& path, int file, Patience patience
     return false;
   };
   for (size_t at = 0; at < WalFile::kSize; at = std::max(2 * at, kSectorSize)) {
+    if (at == kBlockSize) PrefetchRestOfIdentity(file);
     Bytes found(kStampSize);
     if (!read(at, found)) identity.unread = Lost("read " + path.string());
     PlaceInWal place;

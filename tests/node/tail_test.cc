@@ -56,5 +56,18 @@ TEST_F(Overheard, OnlyWhatTheLogLackedIsLeftToExpire) {
   EXPECT_EQ(expired, 1);
 }
 
+// Each millisecond brings 100 packets, and the log has them 50 ms later.
+TEST_F(Overheard, LogThatIsAlwaysLateLeavesFewPacketsToExpire) {
+  constexpr uint32_t kPerMs = 100, kLagMs = 50, kForMs = 400;
+  uint32_t expired = 0;
+  for (uint32_t ms = 0; ms < kForMs; ++ms) {
+    for (uint32_t count = 0; count < kPerMs; ++count) Hear(ms + 1, ms * 1ms);
+    if (ms >= kLagMs) Log(ms + 1 - kLagMs);
+    if (ms % 2 == 0) Sift(AwakeTime(ms * 1ms) - 20ms);
+    tail.Expire(AwakeTime(ms * 1ms) - 40ms, [&](const sctp::Datagram&) { ++expired; });
+  }
+  EXPECT_LT(expired, kPerMs * kForMs / 4);
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -243,6 +243,25 @@ TEST_P(Sending, ComeBackWhenIcmpEndsTheAssociation) {
   ASSERT_EQ(inbox().failed_sends.size(), 5u);
 }
 
+// journal/bug-inherited-backlog-is-not-timed.md
+TEST_P(Sending, BacklogBehindANarrowWindowWaitsForNoCommitAfterItsFirst) {
+  constexpr uint32_t kMessages = 300;
+  Connect();
+  MaybeHandOver();
+  peer.window = 8000;
+  peer.Send(peer.Sack(0));
+  gateway.turn = {1};
+  for (uint32_t count = 0; count < kMessages; ++count) gateway.Send(id, Text(std::string(1000, 'x')));
+  gateway.Flush();
+  for (uint32_t sent = peer.Take(kData).size(); sent < kMessages - 50; sent += peer.Take(kData).size()) {
+    gateway.turn = gateway.turn.next();
+    gateway.sent.clear();
+    peer.Send(peer.Sack(sent));
+    ASSERT_FALSE(gateway.sent.empty());
+    for (const SentPacket& packet : gateway.sent) ASSERT_TRUE(GateMark{} < packet.with && packet.with < gateway.turn);
+  }
+}
+
 TEST_P(Sending, ProbeOfAClosedWindowThatGetsNoAnswerCountsAgainstItsPath) {
   Connect();
   MaybeHandOver();

@@ -35,7 +35,7 @@ size_t Sender::PeerRoom() const {
 
 Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t burst) const {
   const size_t packet_size = tcb_.max_packet_size();
-  if (is_cleared() && tsn >= tcb_.outbound.position().horizon) return Obstacle::kBurst;
+  if (is_cleared() && tsn >= cleared_end()) return Obstacle::kBurst;
   if (tsn == outstanding_.horizon()) {
     const size_t limit = outstanding_.has_gaps() ? kMaxOutstandingBehindHole : kMaxOutstandingTsns;
     if (outstanding_.size() >= limit) return Obstacle::kPeer;
@@ -61,6 +61,10 @@ bool Sender::Flush(Bundler& bundler) {
   }
   const bool is_under_horizon = outstanding_.NextToSend() < tcb_.outbound.position().horizon;
   if (!is_under_horizon || closing_.wants_gaps()) cleared_in_ = {};
+  if (ahead_ && (!is_cleared() || outstanding_.NextToSend() >= ahead_->from)) {
+    if (is_cleared()) cleared_in_ = ahead_->turn;
+    ahead_.reset();
+  }
   const Obstacle obstacle = SendBurst(bundler, path);
   if (closing_.gap_due()) SendGap(bundler, path);
   closing_.OnBurstEnded();
@@ -114,7 +118,7 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
     write(*overtaken);
   }
   bundler.SendWith({});
-  if (!is_cleared() && (obstacle == Obstacle::kPeer || obstacle == Obstacle::kCongestion)) ClearBacklog();
+  if (!ahead_ && (obstacle == Obstacle::kPeer || obstacle == Obstacle::kCongestion)) ClearBacklog();
   return obstacle;
 }
 
@@ -122,18 +126,24 @@ void Sender::MoveHorizon(Tsn horizon) {
   if (horizon <= tcb_.outbound.position().horizon) return;
   context_.recorder.RecordFresh(HorizonMoved{tcb_.id, horizon});
   cleared_in_ = {};
+  ahead_.reset();
 }
 
-// Each window would otherwise wait for a commit as well as for the peer's SACK.
+// Each window would otherwise wait for a commit as well as for the peer's SACK. The next chunks are cleared while those
+// before them are being sent, so that they wait for none either.
 void Sender::ClearBacklog() {
   const OutboundPosition& position = tcb_.outbound.position();
   const bool is_in_doubt = position_unknown_ || timed_out_ || closing_.wants_gaps();
-  const Tsn next = outstanding_.NextToSend();
-  if (is_in_doubt || position.next < next + kBacklog) return;
+  const GateMark earlier = cleared_in_;
+  const Tsn from = is_cleared() ? position.horizon : outstanding_.NextToSend();
+  if (is_in_doubt || position.next < from + kBacklog) return;
+  const Tsn end = std::min({from + kClearedAtOnce, position.next, earliest() + kMaxOutstandingTsns});
+  if (is_cleared() && end <= from) return;
   const GateMark turn = context_.sink.MarkTurn();
-  if (turn != GateMark{})
-    MoveHorizon(std::min({next + kClearedAtOnce, position.next, earliest() + kMaxOutstandingTsns}));
-  cleared_in_ = turn;
+  if (turn == GateMark{}) return;
+  MoveHorizon(end);
+  cleared_in_ = earlier != GateMark{} ? earlier : turn;
+  if (earlier != GateMark{}) ahead_ = std::make_unique<ClearedAhead>(ClearedAhead{from, turn});
 }
 
 void Sender::SendGap(Bundler& bundler, const Path& path) {

@@ -72,6 +72,12 @@ class Sender {
     Instant sent_at = kNever;  // if none is
   };
 
+  // The end of a backlog's cleared chunks, which a later turn has provided for than the others.
+  struct ClearedAhead {
+    Tsn from;
+    GateMark turn;
+  };
+
   // sender.cc
   Obstacle ObstacleTo(Tsn tsn, size_t size, size_t destination, size_t burst) const;
   bool IsPeerWindowClosed() const { return peer_window_ < tcb_.max_fragment_size(); }
@@ -80,6 +86,7 @@ class Sender {
   void MoveHorizon(Tsn horizon);
   void ClearBacklog();
   bool is_cleared() const { return cleared_in_ != GateMark{}; }
+  Tsn cleared_end() const { return ahead_ ? ahead_->from : tcb_.outbound.position().horizon; }
   void SendGap(Bundler& bundler, const Path& path);
   bool PeerMayWriteToDeadAddress() const;
   bool HasRoomForPacket(size_t destination) const;
@@ -100,7 +107,7 @@ class Sender {
   Outstanding outstanding_;
   uint32_t peer_window_;
   ClosingPeer closing_;
-  GateMark cleared_in_;  // the turn, if any, that has provided for all that is under the durable horizon
+  GateMark cleared_in_;  // the turn, if any, that has provided for all that is under cleared_end()
   Timed timed_;          // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
   uint8_t timed_destination_ : 6 = 0;
@@ -114,6 +121,7 @@ class Sender {
   // Every heartbeat prompts a successor to send its probe again, so that leaves the timer alone. So does `early_`.
   bool probe_prompted_ = false;
   EarlyRetransmit early_;
+  std::unique_ptr<ClearedAhead> ahead_;
 };
 
 }  // namespace hitless::sctp

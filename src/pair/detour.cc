@@ -11,12 +11,6 @@ constexpr Duration kStandstillWhileCatchingUp = 1s;  // Nothing waits, and a sna
 constexpr Duration kShortestDetour = 1s;
 constexpr Duration kLongestDetour = 60s;
 
-constexpr Duration kChokedFor = 1s;
-
-bool IsChoked(const FollowerProgress& follower) {
-  return follower.pressed_for > kChokedFor && !follower.carries_usual_load && !follower.is_starved;
-}
-
 // Of a mate that runs. A patient pair must not wait to suspect it, for by then the standby is dropped.
 Duration LongestGapInHeartbeats(const Settings& shared) {
   return std::min(shared.suspect_after, 4 * shared.heartbeat_interval);
@@ -47,10 +41,6 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
     excused_at_ = context_.watch.awake();
   } else if (still > std::max(bearable, LongestGapInHeartbeats(context_.mate.shared())) && config.link_fallback &&
              in_use && context_.mate.WorksBothWays(Other(*in_use))) {
-    Avoid(*in_use);
-  } else if (gating && follower && since_move > kChokedFor && IsChoked(*follower) && config.link_fallback && in_use &&
-             (state_ == State::kDirect || in_use == Network::kManagement) &&
-             context_.mate.WorksBothWays(Other(*in_use))) {
     Avoid(*in_use);
   } else if (since_move > length_) {
     state_ = State::kDirect;

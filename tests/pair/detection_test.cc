@@ -292,25 +292,6 @@ TEST_F(PairWithFallback, LinkThatFailsTheLogAgainIsAvoidedForLonger) {
   EXPECT_EQ(detours, std::vector<Duration>({1s, 2s, 4s}));
 }
 
-// journal/bug-choked-link-stalls-the-peers.md
-TEST_F(PairWithFallback, LinkThatIsOnlyOverloadedKeepsTheLog) {
-  b_->lag = {.pressed_for = 5s, .carries_usual_load = true};
-  Run(3s);
-  EXPECT_EQ(b_->mate.LogNetwork(), Network::kLink);
-}
-
-TEST_F(PairWithFallback, ChokedLogTriesTheOtherNetworkAndReturnsForLongerIfThatIsNoBetter) {
-  b_->lag.pressed_for = 5s;
-  std::array<Duration, 2> spent{};
-  for (const Instant end = world_.now + 20s; world_.now < end; Run(10ms)) {
-    b_->lag.network = b_->mate.LogNetwork();
-    spent[Index(*b_->lag.network)] += 10ms;
-  }
-  EXPECT_GT(spent[Index(Network::kManagement)], 900ms);
-  EXPECT_LT(spent[Index(Network::kManagement)], 4s);
-  EXPECT_TRUE(AWaitsForB());
-}
-
 TEST_F(PairWithFallback, LogThatStandsStillOnBothNetworksCostsTheStandbyNoLater) {
   for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.delay += 1ms;
   EXPECT_LT(b_->lag.delay, 260ms);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/time.h"
@@ -19,6 +20,14 @@ class LastBatches {
 
   // What sctp::TcbTable::touch_count was before them.
   uint64_t touch_count() const { return batches_.empty() ? 0 : batches_.front().touch_count; }
+  // As they came in. A packet brings about three facts, with those of the send that matches it.
+  double packets_per_second() const {
+    constexpr double kTouchesPerPacket = 3;
+    constexpr Duration kShortestSpan = 5ms;
+    if (batches_.empty()) return 0;
+    const Duration span = std::max<Duration>(batches_.back().arrived_at - batches_.front().arrived_at, kShortestSpan);
+    return (batches_.back().touch_count - batches_.front().touch_count) / kTouchesPerPacket * 1000 / Milliseconds(span);
+  }
   size_t bytes() const { return bytes_; }
   AwakeTime ended_at() const { return batches_.empty() ? kNeverAwake : batches_.back().arrived_at; }
 

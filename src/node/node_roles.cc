@@ -80,6 +80,7 @@ void Node::BecomePrimary(Role former) {
   if (former == Role::kJoining && !resuming) DiscardState();
   context_.counters.takeovers += former == Role::kStandby;
 
+  if (standby()) context_.load.Inherit(context_.watch.now(), standby()->packets_per_second());
   Standby::Legacy legacy = standby() ? TakeWork()->AsStandby()->Promote() : Standby::Legacy{};
   context_.link.CloseAllBut(legacy.session);
   work_ = std::make_unique<Primary>(context_, *local_, std::move(legacy));

@@ -59,6 +59,7 @@ class Standby final : public Work {
     std::optional<Unreplicated> unreplicated;  // of a former primary that was never fed
   };
   Legacy Promote();
+  double packets_per_second() const { return last_batches_.packets_per_second(); }  // of the primary, by its log
 
  private:
   bool Apply(const link::Facts& batch);

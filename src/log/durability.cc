@@ -137,7 +137,15 @@ LogIndex Durability::Committed() const {
 
 bool Durability::HasAllRevealed() const { return wal() && wal()->whole_through() >= std::max(released_, inherited_); }
 
+// Under a heavy load a follower's loop has time to write its first snapshot or to relay packets, but not for both.
+bool Durability::IsMateSettlingIn() const {
+  constexpr Duration kLongest = 1s;
+  return context_.load.pace().heavy && context_.config.pair.wal_always && !local_.mates_disk().is_sound &&
+         context_.watch.AwakeSince(mate_->lacked_snapshot_at()) < kLongest;
+}
+
 void Durability::Describe(pair::Progress& progress) const {
+  if (progress.follower) progress.follower->is_settling_in = IsMateSettlingIn();
   if (!wal()) return;
   progress.wal = {
       .position = OnFirstDisk() > inherited_ ? OnFirstDisk().value : 0,

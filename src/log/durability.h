@@ -75,6 +75,7 @@ class Durability {
   bool MateHasSoundDisk() const { return IsMateNamed() && local_.mates_disk().is_sound; }
   bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk(); }
   bool MatesDiskCounts() const;
+  bool IsMateSettlingIn() const;
   bool MatesDiskWorksAndCounts() const { return MatesDiskCounts() && MateHasSoundDisk(); }
   replication::LogIndex OnMatesDisk() const;  // as far as that counts
   replication::LogIndex OnFirstDisk() const { return std::max(wal()->Holds(), OnMatesDisk()); }

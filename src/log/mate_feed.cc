@@ -65,6 +65,7 @@ void MateFeed::NoteStanding(bool gating) {
 void MateFeed::EndTurn(bool gating) {
   NoteStanding(gating);
   const AwakeTime awake = context_.watch.awake();
+  if (!follower_.has_snapshot()) lacked_snapshot_at_ = awake;
   follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();

@@ -31,6 +31,7 @@ class MateFeed {
   const Follower& follower() const { return follower_; }
   void GuaranteeSnapshot(bool guaranteed) { follower_.feed().pacer().SetGuaranteed(guaranteed); }
   AwakeTime piece_carried_at() const { return piece_carried_at_; }
+  AwakeTime lacked_snapshot_at() const { return lacked_snapshot_at_; }
   Duration round_trip() const { return round_trip_; }
   pair::Incarnation incarnation() const { return incarnation_; }
   pair::FollowerProgress progress(replication::LogIndex released, Duration packets_wait) const;
@@ -57,6 +58,7 @@ class MateFeed {
   link::OnDisk report_;
   std::optional<link::OnDisk> told_report_;  // on this session
   AwakeTime told_at_ = kLongAgoAwake;
+  AwakeTime lacked_snapshot_at_ = kLongAgoAwake;
   Duration round_trip_{};
   uint64_t carried_ = 0;                        // on this session, while the link was the limit
   AwakeTime piece_carried_at_ = kLongAgoAwake;  // when that last passed a whole piece

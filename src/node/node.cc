@@ -373,7 +373,8 @@ void Node::Steer() {
   if (!in_limbo) {
     const pair::Progress progress = GatherProgress();
     pair::Steering::Probed probed = self_test_.probed();
-    probed.mate_lacks_state = progress.follower && !progress.follower->has_snapshot;
+    probed.mate_lacks_state =
+        progress.follower && (!progress.follower->has_snapshot || progress.follower->is_settling_in);
     steering.Step(progress.linked && !mate_is_leaving && !context_.mate.stutters(), probed);
   }
   for (const Side side : kSides) {

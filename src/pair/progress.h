@@ -24,6 +24,7 @@ struct FollowerProgress {
   Duration packets_wait{};          // the peers', for room in the log
   bool is_starved = false;          // of its cores, by its own word, and the primary is not
   bool carries_usual_load = false;  // though messages wait
+  bool is_settling_in = false;      // It has its hands full with its first WAL.
 
   Duration lateness() const { return delay - in_transit; }
 };

@@ -48,8 +48,8 @@ void Steering::Step(bool linked, const Probed& probed) {
     Hold(Other(config_.side), shadows());
   } else if (role_ == Role::kPrimary) {
     const NodeStatus& mate = mate_.node_status();
-    hold_down_.Step(mate.hears_segment && mate.role == Role::kStandby, probed.mate, NeedsMate(probed),
-                    probed.does_better);
+    const bool may_be_tried = mate.hears_segment && mate.role == Role::kStandby && (lends_ || !probed.mate_lacks_state);
+    hold_down_.Step(may_be_tried, probed.mate, NeedsMate(probed), probed.does_better);
     StepPrimary(linked, probed);
   } else {
     StepFollower();

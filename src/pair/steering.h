@@ -29,7 +29,7 @@ class Steering {
     bool does_better = false;             // It reaches a peer that the mate misses.
     bool borrows = false;                 // It needs the mate's address for a moment, to probe from that.
     bool mate_listens_elsewhere = false;  // It lacks the port, or an address, that the peers send to.
-    bool mate_lacks_state = false;        // It would take the peers' packets for strangers'.
+    bool mate_lacks_state = false;        // It would take the peers' packets for strangers', or have no time for them.
     PeerReach mate;
     // These hold for a standby too.
     bool wants_loan = false;

@@ -60,6 +60,27 @@ TEST_F(AdoptingPair, ReturningMateGetsItsAddressOnlyOnceItHasTheAssociations) {
   EXPECT_TRUE(site_.pair.node(Side::kA).copies().front()->whole);
 }
 
+TEST_F(AdoptingPair, UnderAHeavyLoadGivesAReturningMateASecondToWriteItsWalFirst) {
+  if (!site_.pair.wal_always) GTEST_SKIP();
+  AddPeerThatAnswers([](const Probe&) { return true; });
+  flow::HostLoad load;
+  site_.on_tick = [&] {
+    load.packets_received += 2000;
+    site_.pair.OnHostLoad(Side::kA, load);
+  };
+  const auto returns_after = [&](std::optional<Side> stalls) {
+    site_.pair.PowerOff(Side::kB);
+    site_.Run(500ms);
+    site_.pair.disk_stalls = stalls;
+    site_.pair.Start(Side::kB);
+    return site_.RunUntil([&] { return HolderOf(Side::kB) == Side::kB; }, 3s);
+  };
+  EXPECT_LT(returns_after(std::nullopt), 300ms);
+  const Duration with_stalled_disk = returns_after(Side::kB);
+  EXPECT_GT(with_stalled_disk, 1s);
+  EXPECT_LT(with_stalled_disk, 1300ms);
+}
+
 TEST_F(AdoptingPair, PrimaryThatIsCutOffGivesWayThoughThePeerTakesOnlyItsAddress) {
   AddPeerThatAnswers([](const Probe& probe) { return probe.address == Side::kA; });
   CutOff(Side::kA, /*takes_one_address=*/true);

@@ -31,8 +31,8 @@ bool Link::HasRoom(ConnectionId id, size_t room) const {
   return environment_.Backlog(id) <= std::max(room, kLeastRoom);
 }
 
-bool Link::Offer(ConnectionId id, const link::Message& message) {
-  if (!HasRoom(id)) return false;
+bool Link::Offer(ConnectionId id, const link::Message& message, size_t room) {
+  if (!HasRoom(id, room)) return false;
   Send(id, message);
   return true;
 }

@@ -176,8 +176,9 @@ class Link {
   // As link::Facts, without a copy of them.
   void SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& batch);
   // For packets, which may be lost: returns false, rather than queue one where it would hold up the log.
-  bool Offer(ConnectionId id, const link::Message& message);
-  // The same for messages that are encoded already. The link is known to carry `room` bytes in a moment.
+  // The link is known to carry `room` bytes in a moment.
+  bool Offer(ConnectionId id, const link::Message& message, size_t room = 0);
+  // The same for messages that are encoded already.
   bool OfferAll(ConnectionId id, const SharedBytes& messages, size_t room);
   void Close(ConnectionId id);
   void CloseAllBut(const std::optional<Session>& kept);

@@ -76,7 +76,9 @@ bool Egress::SendByMate(const sctp::Datagram& datagram) {
 }
 
 bool Egress::SendSacksByMate(const sctp::PacketList& sacks) {
-  if (!context_.link.Offer(mate_->session()->connection, link::Sacks{epoch_, sacks.datagrams})) return false;
+  constexpr size_t kBesideLog = 2 * kMiB;  // The log's backlog grows in a hiccup, which is when the mate helps most.
+  const link::Sacks message{epoch_, sacks.datagrams};
+  if (!context_.link.Offer(mate_->session()->connection, message, mate_->backlog() + kBesideLog)) return false;
   context_.counters.packets_sent_through_mate += sacks.datagrams.size();
   mate_->link_gauge().OnPacketSent(sacks.size);
   return true;

@@ -67,10 +67,13 @@ By profiles of the gateways' cores, in ns a message. At the peak they are the pr
 | the loop devices' threads, which are not the gateway's | 130 | 3,470 |
 
 At the peak that is 1.05 µs against a limit of 0.6. AES alone takes 0.15 at the 4.9 GB/s of OpenSSL 3.0. A library with VAES could save about 0.1, but Debian's is for x86 alone, and would need a provider of our own.
-A copy that stays in the cache costs about 12 ns a message, so we removed none. Each slice of 128 KiB did end in a third, small send, 1,400 times a second. A slice is now seven records, which fit two.
+A copy that stays in the cache costs about 12 ns a message, so we removed none. Each slice of 128 KiB did end in a third, small send. A slice is now seven records, which fit two, and the small sends fell from 1,463 a second to 124. With 120 KiB they did not fall.
 
 **At the rated load nearly all of it comes with each round,** and is 9 µs of the 20. A round has one sync on each disk, three datagrams or batches of them, and a write and a read for the application.
 The primary reads 8,200 TLS records a second, of which 6,400 are the application's, and each costs OpenSSL about 4 µs on a cold core. Only [fewer rounds](rated-rounds.md) would take much off that.
+
+Since rounds of 1.5 ms, the link's delayed acknowledgement of 1 ms often finds no batch to ride on. The primary then sends 326 bare ones a second, against 113, which costs about 0.25 µs a message (computed).
+A longer `kAcknowledgementDelay` would end that, and would make the repair of a lost last datagram as much later. We have not tried it.
 
 ### Fewer sleeps in a sync
 

@@ -35,6 +35,7 @@ limits-3 never had a long turn, so a budget alone cannot see it. That is why the
 
 - The allocator's count varies a little with what the process has run before. While it also set the length of a hold-up, a seed that failed in a sweep passed alone. Only facts and bytes set that now.
 - With cores 40 times slower, each turn outlasted the lease, and nothing was sent at all. The histories slow them by 20 and by 2.
+- Three of 500 fresh `storms` failed with turns of 11 to 18 ms. Each was the first turn of a process with a corrupt WAL, which ends its recovery. Nobody waits for that, so it is not priced, like the rest of the recovery.
 - With 3,000 sends in each queue, limits-2 passed: its 18 ms were split among several turns. The history has 10,000.
 
 ## What is left

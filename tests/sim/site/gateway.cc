@@ -134,7 +134,9 @@ Instant Gateway::ChargeProcessor() {
   return free_at > run_.now() ? machine_.clock.Local(free_at + 1us) : kNever;
 }
 
+// The first one finishes the recovery of the WAL, before the node has a role or has sent a heartbeat.
 void Gateway::ChargeTurn() {
+  if (!std::exchange(has_recovered_, true)) return;
   const auto [work, repeatable] = meter_.End(*node_);
   if (work > 2ms) run_.Count("load: a turn took over 2 ms");
   run_.Require(work <= WorkMeter::kBudget, "a turn of {} outlasts its budget: it takes {:.1f} ms", name_,

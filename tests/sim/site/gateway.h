@@ -132,6 +132,7 @@ class Gateway final : public Program, private node::Environment {
   Instant requests_read_at_ = kLongAgo;
   uint64_t charged_ = 0;
   WorkMeter meter_;
+  bool has_recovered_ = false;
   Instant answered_promptly_at_ = run_.now();
   Instant disk_found_full_at_ = kLongAgo;  // by the latest trial
   std::set<ConnectionId> closed_;          // by the node, which must hear no more of them

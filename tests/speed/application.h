@@ -18,7 +18,7 @@ class Application final : client::Transport, Random {
   bool Has(const Traffic::Message& message) const { return ids_[message.association] != 0; }
   void Offer(const Traffic::Message& message) { waiting_.push_back(message); }
 
-  void Work(Instant now) {
+  void Work(Instant now, bool reads) {
     for (const size_t endpoint : std::exchange(dialled_, {})) core_.OnConnected(now, endpoint);
     for (size_t endpoint = 0; endpoint < from_gateway.size(); ++endpoint) {
       if (!from_gateway[endpoint].empty()) core_.OnBytes(now, endpoint, from_gateway[endpoint]);
@@ -26,7 +26,7 @@ class Application final : client::Transport, Random {
     }
     core_.Recycle(events_);
     events_.clear();
-    core_.Receive(events_, SIZE_MAX);
+    if (reads) core_.Receive(events_, mailbox::frame::kMaxSendsInCommit / 2);
     for (const client::Event& event : events_) OnEvent(event);
     if (!progress_.empty() || !waiting_.empty()) Commit();
     core_.Flush(now);

@@ -90,6 +90,7 @@ class Machine final : node::Environment {
   Wire from_peers;
   std::vector<Pipe> applications;
   std::array<Duration, kPhases> spent{};
+  Duration longest_step{};
   uint64_t link_bytes = 0;  // that it has received
 
  private:
@@ -125,7 +126,8 @@ class Machine final : node::Environment {
   void Work(Instant now) {
     for (const auto& news : std::exchange(news_, {})) news(now);
     auto packets = SortPackets();
-    Instant began(Time());
+    const Instant start(Time());
+    Instant began = start;
     const auto end = [&](Phase phase) {
       const Instant ended(Time());
       spent[phase] += ended - std::exchange(began, ended);
@@ -141,6 +143,7 @@ class Machine final : node::Environment {
     node_.OnHostLoad(load_);
     node_.Turn(now);
     end(kTurn);
+    longest_step = std::max(longest_step, began - start);
   }
 
   static void Read(Bytes& stream, auto&& take) {

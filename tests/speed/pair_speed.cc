@@ -22,6 +22,7 @@ struct Settings {
   double skew = 0.8;
   double seconds = 1;
   int turn_us = 500;
+  int lag_ms = 0;
   uint64_t seed = 1;
   bool spread = false;
   unsigned shards = 1;
@@ -47,6 +48,8 @@ class Bench {
     RunFor(500ms, true);
 
     primary_.spent = standby_.spent = {};
+    primary_.longest_step = standby_.longest_step = {};
+    lag_ends_at_ = surroundings_.now + settings_.lag_ms * 1ms;
     standby_.link_bytes = inbound_.delivered = outbound_.delivered = packets_in_ = packets_out_ = 0;
     CALLGRIND_START_INSTRUMENTATION;
     RunFor(std::chrono::duration_cast<Duration>(settings_.seconds * 1.0s), true);
@@ -93,7 +96,8 @@ class Bench {
     to_peers.clear();
     from_peers_.clear();
 
-    for (Application& each : applications_) each.Work(now);
+    for (Application& each : applications_)
+      each.Work(now, /*reads=*/now >= lag_ends_at_ || &each == &applications_.front());
     for (const Side side : kSides) {
       Machine& machine = *surroundings_.machines[Index(side)];
       for (size_t i = 0; i < applications_.size(); ++i)
@@ -109,8 +113,11 @@ class Bench {
     const auto print = [&](std::string_view name, const Machine& machine) {
       const auto each = [&](Duration spent) { return spent.count() / messages; };
       const auto& [link, packets, application, turn] = machine.spent;
-      fmt::print("{}: {:4.0f} ns a message (packets {:.0f}, application {:.0f}, link {:.0f}, turn {:.0f})\n", name,
-                 each(link + packets + application + turn), each(packets), each(application), each(link), each(turn));
+      fmt::print(
+          "{}: {:4.0f} ns a message (packets {:.0f}, application {:.0f}, link {:.0f}, turn {:.0f}), longest step "
+          "{:.1f} ms\n",
+          name, each(link + packets + application + turn), each(packets), each(application), each(link), each(turn),
+          Milliseconds(machine.longest_step));
     };
     print("primary", primary_);
     print("standby", standby_);
@@ -128,6 +135,7 @@ class Bench {
   Machine::Surroundings surroundings_{settings_.spread, settings_.shards};
   Machine primary_{Side::kA, "primary", surroundings_};
   Machine standby_{Side::kB, "standby", surroundings_};
+  Instant lag_ends_at_ = kLongAgo;
   uint64_t packets_in_ = 0;
   uint64_t packets_out_ = 0;
 };
@@ -144,6 +152,7 @@ int main(int argc, char** argv) {
   app.add_option("--skew", settings.skew, "The Zipf exponent over the associations");
   app.add_option("--seconds", settings.seconds, "Of simulated time");
   app.add_option("--turn-us", settings.turn_us, "For how long input gathers between turns");
+  app.add_option("--lag-ms", settings.lag_ms, "All workers but one read nothing for so long. No window may close");
   app.add_option("--seed", settings.seed);
   app.add_flag("--spread", settings.spread, "Use three cores, so that the nodes have caches of their own");
   app.add_option("--shards", settings.shards, "With --spread, each after the first needs another core")

@@ -5,7 +5,11 @@
 namespace hitless::mailbox {
 
 Deliveries::Iterator::Iterator(const Deliveries& all, DeliveryNumber from, DeliveryNumber through)
-    : all_(&all), through_(through), old_(all.old_.lower_bound(from)), stretch_(all.StretchFrom(from)) {
+    : all_(&all), through_(through), page_(all.old_.PageFrom(from)), stretch_(all.StretchFrom(from)) {
+  if (page_ != all.old_.pages().end()) {
+    old_marks_ = OldDeliveries::MarksFrom(page_, from);
+    PassEmptyPages();
+  }
   if (stretch_ == all.queue_.end()) return;
   marks_ = stretch_->marks & ~MarksBelow(std::max(from, stretch_->first) - stretch_->first);
   PassEmptyStretches();
@@ -13,12 +17,17 @@ Deliveries::Iterator::Iterator(const Deliveries& all, DeliveryNumber from, Deliv
 
 Deliveries::Iterator& Deliveries::Iterator::operator++() {
   if (is_in_tree()) {
-    ++old_;
+    old_marks_ &= old_marks_ - 1;
+    PassEmptyPages();
   } else {
     marks_ &= marks_ - 1;
     PassEmptyStretches();
   }
   return *this;
+}
+
+void Deliveries::Iterator::PassEmptyPages() {
+  if (old_marks_ == 0 && ++page_ != all_->old_.pages().end()) old_marks_ = page_->second.marks;
 }
 
 void Deliveries::Iterator::PassEmptyStretches() {
@@ -35,22 +44,63 @@ Deliveries::Queue::const_iterator Deliveries::StretchFrom(DeliveryNumber number,
 
 void Deliveries::AddOld(DeliveryNumber number, Delivery&& delivery) {
   while (!IsOld(number)) MoveFirstToTree();
-  HITLESS_ASSERT(old_.emplace(number, std::move(delivery)).second);
+  old_.Add(number, std::move(delivery));
 }
 
 std::vector<Stretch> Deliveries::Pick(std::span<const DeliveryNumber> numbers) const {
   std::vector<Stretch> picked;
   picked.reserve(std::min(numbers.size(), queue_.size()));
-  EachOf(numbers, [&](const Stretch& stretch, Marks marks) { picked.push_back(stretch.Only(marks)); });
+  const size_t old = CountOld(numbers);
+  old_.EachOf(numbers.first(old), [&](OldDeliveries::Some some) {
+    while (some.marks != 0) picked.push_back(some.TakeStretch());
+  });
+  EachQueued(numbers.subspan(old), [&](const Stretch& stretch, Marks marks) { picked.push_back(stretch.Only(marks)); });
   return picked;
 }
 
-void Deliveries::EachOf(std::span<const DeliveryNumber> numbers,
-                        absl::FunctionRef<void(const Stretch&, Marks)> visit) const {
-  auto number = numbers.begin();
-  for (; number != numbers.end() && IsOld(*number); ++number) {
-    if (const auto old = old_.find(*number); old != old_.end()) visit(Stretch::Of(*number, old->second), 1);
+size_t Deliveries::Count(std::span<const DeliveryNumber> numbers, absl::FunctionRef<bool(const Delivery&)> wanted,
+                         absl::FunctionRef<Marks(const Stretch&, Marks)> wanted_of) const {
+  size_t count = 0;
+  const size_t old = CountOld(numbers);
+  old_.EachOf(numbers.first(old), [&](const OldDeliveries::Some& some) {
+    EachMark(some.marks, [&](size_t index) { count += wanted((*some.page)[index]) ? 1 : 0; });
+  });
+  EachQueued(numbers.subspan(old),
+             [&](const Stretch& stretch, Marks marks) { count += std::popcount(wanted_of(stretch, marks)); });
+  return count;
+}
+
+size_t Deliveries::CountOld(std::span<const DeliveryNumber> numbers) const {
+  return std::ranges::partition_point(numbers, [&](DeliveryNumber number) { return IsOld(number); }) - numbers.begin();
+}
+
+// A caller counts its visits to bound its turn, so each stands for only a few deliveries that had to be read.
+bool Deliveries::EachOldStretch(DeliveryNumber after, DeliveryNumber through,
+                                absl::FunctionRef<bool(const Delivery&)> wanted,
+                                absl::FunctionRef<bool(const Stretch&, Marks)> visit) const {
+  constexpr int kMostRead = 16;
+  for (auto page = old_.PageFrom(after.next()); page != old_.pages().end() && page->first <= through; ++page) {
+    const uint64_t within = std::min<uint64_t>(through - page->first, OldDeliveries::kPageSize) + 1;
+    for (Marks left = OldDeliveries::MarksFrom(page, after.next()) & MarksBelow(within); left != 0;) {
+      OldDeliveries::Some some{page->first, &page->second, 0};
+      size_t index = 0;
+      for (int read = 0; read < kMostRead && left != 0; ++read, left &= left - 1) {
+        index = std::countr_zero(left);
+        if (wanted(page->second[index])) some.marks |= Marks{1} << index;
+      }
+      const bool passes_last = (some.marks >> index & 1) == 0;
+      while (some.marks != 0) {
+        if (const Stretch stretch = some.TakeStretch(); !visit(stretch, stretch.marks)) return false;
+      }
+      if (passes_last && !visit({.first = page->first + index, .count = 1}, 0)) return false;
+    }
   }
+  return true;
+}
+
+void Deliveries::EachQueued(std::span<const DeliveryNumber> numbers,
+                            absl::FunctionRef<void(const Stretch&, Marks)> visit) const {
+  auto number = numbers.begin();
   for (auto stretch = queue_.begin(); number != numbers.end(); ++stretch) {
     stretch = StretchFrom(*number, stretch);
     if (stretch == queue_.end()) break;
@@ -65,7 +115,7 @@ void Deliveries::Remove(std::span<const Stretch> picked) {
   auto stretch = queue_.begin();
   for (const Stretch& each : picked) {
     if (IsOld(each.first)) {
-      old_.erase(each.first);
+      old_.Remove(each);
       continue;
     }
     stretch = Writable(StretchFrom(each.first, stretch));
@@ -80,8 +130,7 @@ void Deliveries::OnCursorMoved(DeliveryNumber cursor) {
 }
 
 void Deliveries::MoveFirstToTree() {
-  queue_.front().Each(
-      [&](DeliveryNumber number, const Delivery& delivery) { old_.emplace_hint(old_.end(), number, delivery); });
+  old_.Add(queue_.front());
   queue_.pop_front();
 }
 
@@ -144,10 +193,7 @@ void Deliveries::Insert(DeliveryNumber first, std::vector<Stretch> stretches) {
 }
 
 const Delivery* Deliveries::Find(DeliveryNumber number) const {
-  if (IsOld(number)) {
-    const auto old = old_.find(number);
-    return old == old_.end() ? nullptr : &old->second;
-  }
+  if (IsOld(number)) return old_.Find(number);
   const auto stretch = StretchFrom(number);
   const bool is_here = stretch != queue_.end() && (stretch->marks >> (number - stretch->first) & 1) != 0;
   return is_here ? &(*stretch)[number - stretch->first] : nullptr;
@@ -161,8 +207,7 @@ std::optional<DeliveryNumber> Deliveries::LastThrough(DeliveryNumber number) con
     if (const Marks marks = stretch->marks & stretch->MarksThrough(number); marks != 0)
       return stretch->first + (std::bit_width(marks) - 1);
   }
-  const auto after = old_.upper_bound(number);
-  return after == old_.begin() ? std::nullopt : std::optional(std::prev(after)->first);
+  return old_.LastThrough(number);
 }
 
 bool operator==(const Deliveries& a, const Deliveries& b) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <optional>
 
-#include "mailbox/run.h"
+#include "mailbox/old_deliveries.h"
 
 namespace hitless::mailbox {
 
@@ -14,7 +13,6 @@ namespace hitless::mailbox {
 // one only clears its mark. A delivery that stays long after its neighbours would keep their run from being freed, so
 // it is copied into a tree. See journal/runs.md.
 class Deliveries {
-  using Tree = absl::btree_map<DeliveryNumber, Delivery>;
   using Queue = std::deque<Stretch>;
 
  public:
@@ -29,7 +27,10 @@ class Deliveries {
   class Iterator {
    public:
     Entry operator*() const {
-      if (is_in_tree()) return {old_->first, old_->second};
+      if (is_in_tree()) {
+        const auto index = static_cast<size_t>(std::countr_zero(old_marks_));
+        return {page_->first + index, page_->second[index]};
+      }
       const auto index = static_cast<size_t>(std::countr_zero(marks_));
       return {stretch_->first + index, (*stretch_)[index]};
     }
@@ -43,14 +44,16 @@ class Deliveries {
     friend class Deliveries;
     Iterator(const Deliveries& all, DeliveryNumber from, DeliveryNumber through);
 
-    bool is_in_tree() const { return old_ != all_->old_.end(); }
+    bool is_in_tree() const { return old_marks_ != 0; }
+    void PassEmptyPages();
     void PassEmptyStretches();
 
     const Deliveries* all_;
     DeliveryNumber through_;
-    Tree::const_iterator old_;
+    OldDeliveries::Pages::const_iterator page_;
+    Marks old_marks_ = 0;
     Queue::const_iterator stretch_;
-    Marks marks_ = 0;  // that are yet to be visited there
+    Marks marks_ = 0;  // Both are those that are yet to be visited there.
   };
 
   // Each of these adjoins the queue.
@@ -67,8 +70,9 @@ class Deliveries {
 
   // Those of these ascending numbers that are here.
   std::vector<Stretch> Pick(std::span<const DeliveryNumber> numbers) const;
-  // The same, without a reference to each run, whose count other threads write.
-  void EachOf(std::span<const DeliveryNumber> numbers, absl::FunctionRef<void(const Stretch&, Marks)> visit) const;
+  // How many of them are `wanted`. Of a stretch, `wanted_of` says that without reading the deliveries.
+  size_t Count(std::span<const DeliveryNumber> numbers, absl::FunctionRef<bool(const Delivery&)> wanted,
+               absl::FunctionRef<Marks(const Stretch&, Marks)> wanted_of) const;
   void Remove(std::span<const Stretch> picked);
   void OnCursorMoved(DeliveryNumber cursor);
 
@@ -93,11 +97,17 @@ class Deliveries {
   Queue::const_iterator StretchFrom(DeliveryNumber number, Queue::const_iterator near) const;
   Queue::iterator Writable(Queue::const_iterator stretch) { return queue_.begin() + (stretch - queue_.begin()); }
   bool IsOld(DeliveryNumber number) const { return queue_.empty() || number < queue_.front().first; }
+  // How many of the ascending numbers lie before the queue.
+  size_t CountOld(std::span<const DeliveryNumber> numbers) const;
+  // Visits the others, without a reference to each run, whose count other threads write.
+  void EachQueued(std::span<const DeliveryNumber> numbers, absl::FunctionRef<void(const Stretch&, Marks)> visit) const;
+  bool EachOldStretch(DeliveryNumber after, DeliveryNumber through, absl::FunctionRef<bool(const Delivery&)> wanted,
+                      absl::FunctionRef<bool(const Stretch&, Marks)> visit) const;
   void SplitBefore(DeliveryNumber number);
   void MoveFirstToTree();
   void Insert(DeliveryNumber first, std::vector<Stretch> stretches);  // into a gap of their size
 
-  Tree old_;  // all before the queue
+  OldDeliveries old_;  // all before the queue
   Queue queue_;
   RunWriter back_;
   RunWriter front_;
@@ -105,11 +115,7 @@ class Deliveries {
 };
 
 bool Deliveries::EachStretch(DeliveryNumber after, DeliveryNumber through, auto&& wanted, auto&& visit) const {
-  for (auto old = old_.upper_bound(after); old != old_.end() && old->first <= through; ++old) {
-    const auto& [number, delivery] = *old;
-    const Stretch stretch = wanted(delivery) ? Stretch::Of(number, delivery) : Stretch{.first = number, .count = 1};
-    if (!visit(stretch, stretch.marks)) return false;
-  }
+  if (IsOld(after.next()) && !EachOldStretch(after, through, wanted, visit)) return false;
   // The shards have written each run on other cores.
   constexpr ptrdiff_t kAhead = 4;
   auto stretch = StretchFrom(after.next());

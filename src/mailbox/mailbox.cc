@@ -287,10 +287,11 @@ Marks Mailbox::MarksOf(Share share, const Stretch& stretch, Marks marks) const {
 }
 
 bool Mailbox::HasAll(Share share, std::span<const DeliveryNumber> numbers) const {
-  size_t found = 0;
-  deliveries_.EachOf(
-      numbers, [&](const Stretch& stretch, Marks marks) { found += std::popcount(MarksOf(share, stretch, marks)); });
-  return found == numbers.size();
+  const auto is_ours = [&](const Delivery& delivery) {
+    return !share.is_workers() || position_.Gives(share, delivery);
+  };
+  const auto ours_of = [&](const Stretch& stretch, Marks marks) { return MarksOf(share, stretch, marks); };
+  return deliveries_.Count(numbers, is_ours, ours_of) == numbers.size();
 }
 
 const Down* Mailbox::NextClosingAfter(AssociationId id) const {

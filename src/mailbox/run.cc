@@ -47,12 +47,6 @@ Marks Run::MessagesOf(Share share, size_t first, size_t count) {
   return (MarksOfRange(seat_of_, share.seat, 1) & ~notices_) >> first & MarksBelow(count);
 }
 
-Stretch Stretch::Of(DeliveryNumber number, Delivery delivery) {
-  Stretch stretch{.run = std::make_shared<Run>(1, Maker{}, 0), .first = number, .marks = 1, .count = 1};
-  stretch.run->Put(0, std::move(delivery));
-  return stretch;
-}
-
 void RunWriter::MakeRoom(const Delivery& delivery, uint32_t seats) {
   if (run_ && bytes_ + delivery.charge() <= Run::kMostBytes) return;
   const size_t places = std::clamp<size_t>(Run::kMostBytes / delivery.charge(), 1, Run::kMostPlaces);

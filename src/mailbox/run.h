@@ -72,9 +72,6 @@ class Run {
 
 // Some of the deliveries that have consecutive numbers and consecutive places in one run.
 struct Stretch {
-  // With a run of its own.
-  static Stretch Of(DeliveryNumber number, Delivery delivery);
-
   DeliveryNumber last() const { return first + (count - 1); }
   size_t size() const { return std::popcount(marks); }
   const Delivery& operator[](size_t index) const { return (*run)[place + index]; }

@@ -77,6 +77,44 @@ TEST_F(DeliveriesAndModel, AgreeAfterARangeIsCutOutOfTheMiddleOfRuns) {
   EXPECT_EQ(other.Find({1200}), nullptr);
 }
 
+TEST_F(DeliveriesAndModel, OldOnesAreWalkedCountedAndPickedInRunsOfBoundedSize) {
+  std::mt19937_64 random(2);
+  for (uint64_t number = 1; number <= last; ++number) {
+    const size_t size = random() % 8 == 0 ? mailbox::Run::kMostBytes / 2 : 1;
+    if (random() % 4 != 0) deliveries.AddOld({number}, Make(model[number] = number, size));
+  }
+  while (last < 1200) PushBack(1);
+  const auto is_wanted = [](const Delivery& delivery) { return delivery.association().value % 3 == 0; };
+  const auto wanted_of = [&](const Stretch& stretch, Marks marks) {
+    Marks wanted = 0;
+    EachMark(marks, [&](size_t index) { wanted |= Marks{is_wanted(stretch[index])} << index; });
+    return wanted;
+  };
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
+    const DeliveryNumber after{random() % last}, through = after + random() % 200;
+    std::vector<DeliveryNumber> expected, walked, range;
+    for (DeliveryNumber number = after.next(); number <= through; number = number.next()) {
+      range.push_back(number);
+      if (model.contains(number.value) && number.value % 3 == 0) expected.push_back(number);
+    }
+    DeliveryNumber passed = after;
+    deliveries.EachStretch(after, through, is_wanted, [&](const Stretch& stretch, Marks marks) {
+      size_t bytes = 0;
+      EachMark(wanted_of(stretch, marks), [&](size_t index) {
+        EXPECT_GT(walked.emplace_back(stretch.first + index), passed);
+        bytes += stretch[index].charge();
+      });
+      EXPECT_LE(bytes, mailbox::Run::kMostBytes);
+      passed = stretch.last();
+      return true;
+    });
+    EXPECT_EQ(walked, expected);
+    EXPECT_EQ(deliveries.Count(range, is_wanted, wanted_of), expected.size());
+    if (round % 30 == 0) Remove(expected);
+  }
+  CompareAll();
+}
+
 TEST_F(DeliveriesAndModel, OneThatStaysDoesNotKeepItsRunForEver) {
   PushBack(1);
   const std::weak_ptr<mailbox::Run> run = deliveries.Pick({{DeliveryNumber{last}}}).front().run;

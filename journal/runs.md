@@ -46,7 +46,7 @@ So the reader only gathers the ids into one array, and the loop sorts them by a 
 **Runs, or pages of consecutive numbers.** Pages are simpler, but numbers are known only at the join, so the loop would copy 48 bytes for each delivery. A fork gives a shard some 40 deliveries, and under less load two.
 A run for each fork would then waste most of its room. So a shard goes on filling its run in the next fork, and the mailbox holds *stretches* of runs.
 
-**What one message may keep alive.** A run is freed whole. It holds at most 24 KB, and the mailbox keeps at most 2,048 stretches behind its cursor, so an application that leaves one message in each wastes 48 MB at most. Older ones are copied into a tree.
+**What one message may keep alive.** A run is freed whole. It holds at most 24 KB, and the mailbox keeps at most 2,048 stretches behind its cursor, so an application that leaves one message in each wastes 48 MB at most. Older ones are copied into [a tree of pages](old-deliveries.md).
 
 **Where refunds are made.** A run remembers which shard of how many has made it, and that shard refunds it. A shard is a function of the tag, so this still holds after a takeover. A run of the loop's is refunded one message at a time.
 

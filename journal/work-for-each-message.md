@@ -85,3 +85,5 @@ Later counts showed that with stolen cores [the sending falls behind, and the fo
    Half of the forks' time there is in `MakeRoomToDeal`, which seals and releases nothing. To end the turn at that limit instead would save a fork in each turn. It was not tried.
 3. **The p99** was 14 to 25 ms in the Xeon's steady seconds. The rest came in spells, with a slow sync or after the step of the load. The EPYC is 82% busy at that rate, and its median alone is 18 ms.
 4. **GCC 12's `std::ranges::copy` copies bytes one by one** between a span and a pointer. It made the first exchange in place slower than what it replaced.
+
+[A later attempt](lines-and-instructions.md) counted the lines again, and found the first of these smaller than it seemed.

@@ -11,7 +11,7 @@ namespace hitless::mailbox {
 
 // A mailbox's deliveries, by their numbers. They lie in a queue of stretches that leaves no number out, and to remove
 // one only clears its mark. A delivery that stays long after its neighbours would keep their run from being freed, so
-// it is copied into a tree. See journal/runs.md.
+// it is copied into a tree, OldDeliveries. See journal/runs.md.
 class Deliveries {
   using Queue = std::deque<Stretch>;
 

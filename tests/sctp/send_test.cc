@@ -159,6 +159,29 @@ TEST_P(Sending, TimeoutSendsOnePacketAndBacksOff) {
   }
 }
 
+// journal/bug-burst-passes-for-a-fault.md
+TEST_P(Sending, SlowStartGoesOnAfterATimeoutOnlyIfThePeerHadThatChunkAlready) {
+  const auto window_after_timeout = [&](bool is_duplicate) {
+    ++peer.port;
+    Connect();
+    MaybeHandOver();
+    Send(200, 1400);
+    uint32_t sent = peer.Take(kData).size();
+    gateway.Advance(600ms);
+    peer.Take();
+    wire::Sack sack{peer.gateway_initial_tsn + (int64_t{sent} - 1), peer.window};
+    if (is_duplicate) sack.duplicates.push_back(peer.gateway_initial_tsn);
+    peer.Send([=](wire::Writer& writer) { sack.Write(writer); });
+    for (int round = 0; round < 5; ++round) peer.Send(peer.Sack(sent += peer.Take(kData).size()));
+    const size_t window = peer.Take(kData).size();
+    gateway.engine().Abort(id);
+    gateway.Flush();
+    return window;
+  };
+  EXPECT_LT(window_after_timeout(/*is_duplicate=*/false), 10u);
+  EXPECT_GT(window_after_timeout(/*is_duplicate=*/true), 20u);
+}
+
 TEST_P(Sending, TimeoutFollowsTheRoundTripButNotARetransmittedOne) {
   Connect();
   MaybeHandOver();

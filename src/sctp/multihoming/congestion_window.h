@@ -42,6 +42,10 @@ class CongestionWindow {
     size_ = packet_size_;
   }
 
+  uint32_t threshold() const { return threshold_; }
+  // The window stays as it is, and only grows faster.
+  void RestoreThreshold(uint32_t threshold) { threshold_ = std::max(threshold_, threshold); }
+
   void Inherit(uint32_t size) { size_ = std::max(size_, size); }
   void OnNewPath() { size_ = std::max(size_, 4 * packet_size_); }
   void OnIdle(int64_t timeouts_elapsed) {

@@ -220,6 +220,8 @@ void Sender::OnTimeout(size_t index) {
   ++context_.counters.retransmission_timeouts;
   resend_on_heartbeat_ = true;
   fast_recovery_until_.reset();
+  if (!timeout_ || timeout_->chunk != Wrap(earliest()))
+    timeout_ = std::make_unique<Timeout>(Timeout{Wrap(earliest()), destination.congestion.threshold(), index});
   destination.congestion.OnTimeout();
   paths_.OnTimeout(paths_.DataPathTo(index));
   paths_.OnPeerSilent();
@@ -313,6 +315,7 @@ void Sender::OnPathAnswered() {
 void Sender::OnPathsRenumbered() {
   context_.work += work::kOutstandingChunk * outstanding_.size();
   outstanding_.ForgetDestinations();
+  timeout_.reset();
   timed_ = {};
   for (Destination& each : paths_.destinations()) each.retransmit_at = kNever;
 }

@@ -78,6 +78,13 @@ class Sender {
     GateMark turn;
   };
 
+  // What the latest timeout has cost. It was needless if the peer then reports that chunk as a duplicate (RFC 3708).
+  struct Timeout {
+    wire::Tsn chunk;
+    uint32_t former_threshold;
+    size_t destination;
+  };
+
   // sender.cc
   Obstacle ObstacleTo(Tsn tsn, size_t size, size_t destination, size_t burst) const;
   bool IsPeerWindowClosed() const { return peer_window_ < tcb_.max_fragment_size(); }
@@ -96,6 +103,7 @@ class Sender {
 
   // sender_acknowledgements.cc
   Outcome Acknowledge(wire::Tsn wrapped, const wire::Sack* sack);
+  void OnDuplicates(std::span<const wire::Tsn> duplicates);
   void NoteWork(bool walked, size_t newly_lost);
   void OnWindow(uint32_t window, bool progressed);
   void OnProgress(const Outstanding::Progress& progress);
@@ -122,6 +130,7 @@ class Sender {
   bool probe_prompted_ = false;
   EarlyRetransmit early_;
   std::unique_ptr<ClearedAhead> ahead_;
+  std::unique_ptr<Timeout> timeout_;
 };
 
 }  // namespace hitless::sctp

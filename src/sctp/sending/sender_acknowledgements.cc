@@ -62,11 +62,19 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   if (sack) OnWindow(sack->window, progress.highest.has_value());
   if (sack || progress.earliest_acknowledged != 0 || outstanding_.size() == 0) position_unknown_ = false;
   if (sack || advanced) paths_.OnPeerHeard();
+  if (sack) OnDuplicates(sack->duplicates);
   OnProgress(progress);
   if (progress.lost != 0) OnLoss(progress.lost);
   NoteWork(sack && (had_gaps || !sack->gaps.empty()),
            outstanding_.chunks_lost() - std::min(lost_before, outstanding_.chunks_lost()));
   return std::nullopt;
+}
+
+// The peer was only slow. Without slow start the window would grow by one packet in each of its long round trips.
+void Sender::OnDuplicates(std::span<const wire::Tsn> duplicates) {
+  if (!timeout_ || std::ranges::count(duplicates, timeout_->chunk) == 0) return;
+  paths_.destinations()[timeout_->destination].congestion.RestoreThreshold(timeout_->former_threshold);
+  timeout_.reset();
 }
 
 void Sender::NoteWork(bool walked, size_t newly_lost) {
@@ -115,6 +123,7 @@ void Sender::OnProgress(const Outstanding::Progress& progress) {
 void Sender::OnLoss(uint8_t destinations) {
   ++context_.counters.fast_retransmits;
   fast_retransmit_due_ = true;
+  timeout_.reset();
   if (fast_recovery_until_) return;
   fast_recovery_until_ = Previous(outstanding_.horizon());
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {

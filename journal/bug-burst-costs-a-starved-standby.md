@@ -2,7 +2,7 @@
 
 **Found by** the scenario `holding` of the outside check (K52). The peers send 400 MB at once over a link of 1 Gbit/s, and the primary dropped its standby before four of six faults.
 
-**How it shows.** Only when the gateways are short of cores. With eight cores for the site, 18691029 kept the standby through all six bursts. With four, of which both gateways share two, it dropped it once in each of two runs.
+**How it shows.** Only when the gateways are short of cores. With eight cores for the site, 18691029 kept the standby through all six bursts. With four, of which both gateways share two, it dropped it once in each of two runs. The second had the printing below.
 
 **Cause.** We printed the five reasons of `pair::Lateness` at the drop. It was the last: the standby said that other programs starve it, and messages had waited for the log for 2 s.
 But its oldest batch was 29 ms old, with a backlog of 3.3 MB, so it took about 110 MB/s. That is all that the link carries. The messages waited because of the burst, and would have waited as long for a sound standby.
@@ -16,6 +16,8 @@ It is no regression: that rule came with e8c9d4d9, which 8d79fdb8 has. We did no
 | Keep a starved standby that takes the rated load. | At the peak, one that takes half of the load would stay for good, and the waits would grow without bound. |
 | Keep it while the link carries all that it can. | The transport cannot tell that from a receiver that reads late: both leave a waiting line. |
 | **Keep it while it takes more than before, and more than the rated load.** | Chosen. |
+
+With four cores, two runs of six bursts each then kept the standby. One of them still failed, on a machine with a load average of 60: messages waited for up to 8.6 s, and peers aborted five associations. So had the runs before the fix, with 4.2 and 6.7 s.
 
 **Cost.** If a load above the rated one begins after the standby has been starved, and is more than it takes, messages wait for as long as both last. Before, the standby was dropped after 2 s.
 

@@ -12,3 +12,14 @@ So the rig may account for half of the stall, and its starved peers for the unan
 In the last, the rig's application was itself 1.7 s late, its capture dropped packets, and the busiest peer answered only every 200 to 400 ms, which kept our congestion window small.
 
 **Test.** `test_promises_are_kept[rated-holding-173105]`. It needs ten cores, so it is not run.
+
+## A needless timeout ended slow start (K75)
+
+`hitless-sim --stall burst` models the slow peer. Its round trip jumps to 400 ms, our timeout of 300 ms expires, and the slow-start threshold falls to four packets. The window then grew from 12 packets to 19 in 3 s, where the sends needed over a hundred.
+
+The peer reports the resent chunk as a duplicate, which shows that nothing was lost (RFC 3708). The threshold is then restored, and the window doubles again from where it is. It reached 45 packets after 2 s.
+
+That is no cure: 14 of 24 seeds still stall, against 20, and the worst is 3.3 s either way. In the seed that we traced, the window halved twice more with no loss on the network. We take that for fast retransmissions of chunks that were only overtaken.
+Slow start alone needs about six round trips here, which is most of the 3 s. `rated-holding` was not run again.
+
+**Test.** `Sending.SlowStartGoesOnAfterATimeoutOnlyIfThePeerHadThatChunkAlready`.

@@ -30,3 +30,19 @@ After 2 s the standby was dropped and lost its address, until the link carried t
 Dropped calls are worse than the stall, so the rule is out again. A short probe cannot show what a link sustains.
 
 **Left to try.** Compare only with a rate that the log has really carried, though `choked-link` has none before its fault. Or let the log name the payloads that the standby has relayed, which [would nearly fit](windows-of-one-packet.md#why-choked-link-still-fails).
+
+## The attempt that gained too little: to move a choked log (K68)
+
+c8c750c8 moves the log to the management network once the link has been the limit for a second, and carries no more than [the usual load](bug-burst-costs-a-starved-standby.md). If that is no better it goes back, each time for longer.
+
+| `hitless-sim --class chokes` | before | with the move |
+| --- | --- | --- |
+| of 300 seeds, those that stall with `link.fallback` | 2 | 1 |
+| those that stall without it | 20 | 19 |
+| 60 seeds whose management network is half as fast as the choked link: seeds that drop the standby | 37 | 39 |
+| the same, a tenth as fast | 25 | 25 |
+
+We had guessed that a choked log never moves. But with `link.fallback`, which `hitless init` sets, nearly all seeds pass as it is. We take it that the rule for a log that stands still moves them; with a slow management network it did in over half of the seeds.
+So the move mends one seed in 300 and costs standbys, and it is out again. The second row differs because the same build cleared backlogs ahead.
+
+What is left is a pair with one network for its log, which carries less than the peers send. Messages then wait, or go without a second copy. The failed attempt above chose the second.

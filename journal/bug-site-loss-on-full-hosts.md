@@ -27,3 +27,7 @@ So busy neighbours do not starve a gateway as a hypervisor does, and more patien
 The first run failed the drill, since two spared pairs changed their primary. So did four in a repeat, each by a hitless switchover for being `starved`, on a machine that was compiling.
 
 **Still open.** A machine that gets half of its time is a second fault, and nothing here makes up for it. `Pair.KnownBugThatHasJustDroppedAStarvedStandby*` shows the restart. The stalls have no test.
+
+**Why the restart stays (K53).** Once the primary has dropped its standby, it acknowledges messages that only its own machine has. If that machine is lost, the standby could go on only by losing them, so it must not.
+More patience only moves the window: whatever the primary bears, a longer pause is followed by the same gap, and the peers' timers bound what it may bear. Only a third copy would close it. We built nothing more.
+The window ends when the standby has caught up, 10 to 50 ms after [a short pause](rejoining.md#what-the-digest-costs). One cause of needless drops [is gone](bug-burst-costs-a-starved-standby.md).

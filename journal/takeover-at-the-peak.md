@@ -80,6 +80,8 @@ The inbound wait as the mate returns, in those last two, is not traced. The run 
 
 ## What stands in the way
 
+[A later entry](takeover-and-rejoin-with-a-reserve.md) takes up the first three of these.
+
 - **A peer's lost last chunk waits for its timeout,** and any SACK that acknowledges something new starts that again. We now send none unasked, but new DATA draws one. With a timeout of up to 400 ms, 250 ms is out of reach without shadowing.
   We tried to withhold the SACK of a hole that has fewer than three chunks behind it, in the first half second (de242c09). At 350,000/s on the Xeon the worst wait was 220 and 225 ms with it, and 239 and 225 without. At 600,000/s its runs were no better either.
   Two other SACKs start the same timer: the unasked one, and the one for a chunk that has timed out. A usrsctp peer then resends only what is older than its round trip, and the rest waits for a doubled timeout.

@@ -43,7 +43,7 @@ bool Heartbeats::MayBeShutOut(const Path& path) const {
 
 // They and their answers would be a third of the packets of a takeover. So a crowd takes turns where nothing hangs on
 // them. Otherwise a node first lets the peers' DATA show that, if it is behind, or is busy and sees no sign of a
-// firewall. See journal/fewer-packets.md and journal/takeover-at-the-peak.md.
+// firewall. See journal/takeover-and-rejoin-with-a-reserve.md.
 Instant Heartbeats::AnnouncementAt(const Path& path) const {
   constexpr uint64_t kInOneTurn = 128;
   constexpr Duration kBetweenTurns = 25ms;

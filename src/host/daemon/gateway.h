@@ -13,7 +13,7 @@
 #include "host/search/search_sockets.h"
 #include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
-#include "host/system/huge_pages.h"
+#include "host/system/free_memory.h"
 #include "host/system/secure_random.h"
 #include "host/wal/revealed_note.h"
 #include "host/wal/wal.h"
@@ -145,7 +145,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   std::unique_ptr<SearchSockets> search_;
   CoreWatch cores_;
-  HugePages huge_pages_;
+  FreeMemory huge_pages_;
   size_t wasted_memory_ = 0;
   Instant waste_measured_at_ = kLongAgo;
   Instant turn_began_at_ = kLongAgo;

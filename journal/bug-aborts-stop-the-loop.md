@@ -38,3 +38,13 @@ A gateway sometimes kept 3 to 9 GB for over 10 s after it had drained. `HugePage
 **What is left.** One end is not cut into slices if it must restate its queue or deliver stranded messages. The first grows with `send_buffer`, and the second is bounded by 8,192 chunks. Timeouts [have been paced since](bug-timeouts-stop-the-loop.md).
 
 **Tests.** `LongQueues.*`, `BehindNotices.*` and `ReturnedQueue.*`.
+
+**Run again** on 3.1.0's later code, with two cores for each gateway, one run each.
+
+| script | result |
+| --- | --- |
+| `full_size.py held fill --power-cut 2` | No call was lost, and the longest wait was 0.7 s. Turns took up to 15 ms. Memory was back at 166 and 204 MiB. |
+| `full_size.py sends abort --power-cut 4` | It passed. Its figures were not kept. |
+| limits-2 with 800 associations, twice its size | No call was lost, and the longest wait was 0.3 s. Turns took up to 18 ms. |
+| limits-1 with disks of 1 GiB, twice its size, for 60 s | It passed. |
+| `status_request_holds_up_the_exit.py` | Four exits took 0.15 to 0.20 s, and no association ended. |

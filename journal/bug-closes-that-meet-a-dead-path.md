@@ -74,3 +74,4 @@ With adoption, the paths from the side of the handshake are forgiven their first
 | Without memory, spare a peer that closes | A close shows only in the I bit of a *new* chunk, and the peer sends one only when we have acknowledged the last. To notice it in time we would have to take a chunk of every association every 0.4 s, without end. |
 
 So the only cure is a short commit, which is the link's matter.
+On the real programs the choked link no longer showed it: `choked-link` completed 193 closes with seed 1, and 1,798 with seed 4904 and `churners=20`, and none was aborted. `holding` was not run again.

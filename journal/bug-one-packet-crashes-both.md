@@ -27,3 +27,6 @@ The count of unread bytes is made again when it falls below zero, or outlasts it
 
 Attacked: 59,723 faults were thrown at assertions, facts and packets, in 3,000 games of the hostile peers under ASan. The copies stayed equal, and the bystander lived. But a fault of the whole process would have aborted every association, hence the rule of the second peer.
 Faults as a dial completes and as a peer restarts held too, and are now among `Containment.*`.
+
+**A search for such a packet** (K30), on d26a6f83 and under ASan and UBSan, found none: 223,000 runs of `fuzz_association` with three fresh seeds, and 2.9 million of `fuzz_packet`. No cure was built.
+One more design is worth trying: each crash notes the peer whose packet was in hand, and the pair that resumes from its WALs blocks a peer that both notes name. Two machines' crashes on one peer rule out a fault of one machine's memory. The other calls would still have to outlast that restart.

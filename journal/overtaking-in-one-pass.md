@@ -24,3 +24,18 @@ We counted a flood in deliveries alone. 2,000 associations that released 30 mess
 A mate of 3.0.0 moves each delivery that is passed, so nothing overtakes until the upgrade is complete. Moves change the numbers by which a returning machine's ranges are matched, so it reuses less of a flood.
 
 The tests are `BehindAFlood.*`, `BehindNotices.*` and `Overtaken.MovesJustTheDeliveriesThatItNames`.
+
+## What a quiet peer still waits for
+
+The known issue (K44) said "up to 4,096" messages of a flood. We measured the quiet message's place in the mailbox's test rig, behind 250-byte messages and an application that has not read yet.
+
+| the library's `receive_buffer` | the flood | offered 2,048 ahead, as shipped | 512 ahead |
+| --- | --- | --- | --- |
+| 64 KiB | 5,000 or 30,000 at once | 2,048 | 512 |
+| 64 KiB | the same, at 10,000 a second | 251 | 251 |
+| 16 MiB, the default | 5,000, either way | 5,000 | 5,000 |
+| 16 MiB | 30,000 at once | 30,000 | 25,600 |
+| 16 MiB | 30,000 at 10,000 a second | 30,000 | 30,000 |
+
+To offer 512 ahead makes `KnownBugQuietPeerDoesNotWaitBehindAllThatAnotherHasSent` pass, since that has the small buffer. With the default it changes next to nothing, so we did not keep it, and the known issue now names the buffer.
+The order is fixed once a message has reached the library. So the library would have to give credit by how fast its application reads. That was not built: it would put the credit's round trip into every burst at the peak, and needs measuring there.

@@ -32,6 +32,7 @@ class LinuxWaits : public ::testing::Test, protected GatewayAndPeer {
     }
   }
 
+  size_t size = 1400;
   uint32_t acknowledged = 0;
   int most_errors = 0;
   int restarts = 0;
@@ -39,7 +40,7 @@ class LinuxWaits : public ::testing::Test, protected GatewayAndPeer {
 
  private:
   void Offer(uint32_t number) {
-    peer.Send(peer.Data(number, std::string(1400, 'x')));
+    peer.Send(peer.Data(number, std::string(size, 'x')));
     Listen();
   }
   void Listen() {
@@ -74,6 +75,22 @@ TEST_F(LinuxWaits, ForAnyTimeAndInBoundedMemory) {
   gateway.ResumeReading();
   Run(kStep);
   EXPECT_EQ(acknowledged, inbox().messages.size());
+}
+
+TEST_F(LinuxWaits, WithJumboFrames) {
+  size = 8900;
+  SendUpTo(4000);
+  Run(30min);
+  EXPECT_LE(most_errors, kMostErrors);
+}
+
+// Our SHUTDOWN would have to hide the parked probe too.
+// Fails with: (most_errors) <= (kMostErrors)
+TEST_F(LinuxWaits, KnownBugWhileOurOwnCloseWaits) {
+  SendUpTo(4000);
+  gateway.engine().Shutdown(inbox().ups.front().id);
+  Run(30min);
+  EXPECT_LE(most_errors, kMostErrors);
 }
 
 TEST_F(LinuxWaits, ThoughItsOtherChunksWereLost) {

@@ -11,6 +11,12 @@ constexpr uint8_t kGapSacksPerTurn = 3;
 // More than one full packet. A bulk sender needs a SACK for every second one, to open its congestion window.
 constexpr size_t kBytesPerSack = 2000;
 
+// A probe that is kept or parked lies outside the budgets. The peer may use jumbo frames though we do not.
+bool IsSmallEnoughToKeep(const Tcb& tcb, const wire::Data& data) {
+  constexpr size_t kJumboFrame = 9216;
+  return data.payload.size() <= std::max<size_t>(tcb.group.path_mtu, kJumboFrame);
+}
+
 }  // namespace
 
 Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler) {
@@ -78,7 +84,7 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
   }
   ++context_.counters.refused_chunks;
   ++context_.CountersOf(tcb_).refused_chunks;
-  if (tsn == received.cumulative().next() && data.payload.size() <= tcb_.group.path_mtu) {
+  if (tsn == received.cumulative().next() && IsSmallEnoughToKeep(tcb_, data)) {
     kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload), context_.now});
   }
   return std::nullopt;
@@ -92,7 +98,7 @@ bool Receiver::IsProbeTheLast() const {
 bool Receiver::TakesToPark(Tsn tsn, const wire::Data& data) {
   const ReceivedTsns& received = tcb_.inbound.received;
   if (tcb_.state != State::kEstablished || parked_) return false;
-  if (tsn != received.cumulative().next() || data.payload.size() > tcb_.group.path_mtu) return false;
+  if (tsn != received.cumulative().next() || !IsSmallEnoughToKeep(tcb_, data)) return false;
   const bool is_copy = kept_probe_ && kept_probe_->data.tsn == data.tsn;
   const Duration between_copies = is_copy ? context_.now - kept_probe_->came_at : ParkedProbe::kLongTimeout;
   if (between_copies < ParkedProbe::kLeastTimeout) return false;

@@ -350,7 +350,10 @@ class UnknownPeers : public StoppedApplication {
     gateway.config.receive_memory = kMiB;
     has_heartbeats = false;
   }
-  void TearDown() override { EXPECT_FALSE(gateway.store().table().After({})->steering.is_usrsctp); }
+  void TearDown() override {
+    const Tcb* const first = gateway.store().table().After({});
+    EXPECT_TRUE(first != nullptr && !first->steering.is_usrsctp);
+  }
 };
 
 TEST_F(UnknownPeers, OutlastAStoppedApplicationThatHasFilledTheNode) {

@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "base/deferred_bytes.h"
 #include "base/event_log.h"
 #include "base/names.h"
 #include "base/random.h"
@@ -24,7 +23,6 @@ class Environment : public EventLog, public Random {
   virtual void Close(ConnectionId connection) = 0;      // after one try to write them; the node is not told
   // As Send, but a host with threads keeps a reference in place of a copy.
   virtual void SendShared(ConnectionId connection, const SharedBytes& bytes) { Send(connection, bytes.Flat()); }
-  virtual void SendDeferred(ConnectionId id, std::unique_ptr<DeferredBytes> bytes) { Send(id, bytes->Make()); }
 
   // WAL operations take effect in order. The first append to a segment creates it; segment numbers grow.
   // Node::OnWalSynced(ticket) follows once this append and all before it are durable. After a failure

@@ -3,28 +3,6 @@
 #include "replication/segment_reader.h"
 
 namespace hitless::log {
-namespace {
-
-class DeferredList final : public DeferredBytes {
- public:
-  DeferredList(Epoch epoch, sctp::SharedPackets packets) : epoch_(epoch), packets_(std::move(packets)) {}
-
-  size_t size() const override {
-    return kRecordLengthSize + EncodedSize(link::Sacks::kType, link::Sacks{}) + packets_->size -
-           packets_->datagrams.size() * (sizeof(sctp::Datagram) - EncodedSize(sctp::Datagram{}));
-  }
-  void WriteTo(uint8_t* to) const override {
-    HITLESS_ASSERT(kRecordLengthSize + EncodedSize(link::Sacks::kType, epoch_, packets_->datagrams) == size());
-    for (const sctp::Datagram& datagram : packets_->datagrams) sctp::PrefetchPacket(datagram);
-    EncodeAt(to, static_cast<uint32_t>(size() - kRecordLengthSize), link::Sacks::kType, epoch_, packets_->datagrams);
-  }
-
- private:
-  Epoch epoch_;
-  sctp::SharedPackets packets_;
-};
-
-}  // namespace
 
 void Link::OnOpened(ConnectionId id) {
   streams_.emplace(id, std::make_shared<RecordStream>(replication::kMaxBatchSize));
@@ -62,12 +40,6 @@ bool Link::Offer(ConnectionId id, const link::Message& message, size_t room) {
 bool Link::OfferAll(ConnectionId id, const SharedBytes& messages, size_t room) {
   if (!HasRoom(id, room)) return false;
   environment_.SendShared(id, messages);
-  return true;
-}
-
-bool Link::OfferList(ConnectionId id, Epoch epoch, sctp::SharedPackets packets, size_t room) {
-  if (!HasRoom(id, room)) return false;
-  environment_.SendDeferred(id, std::make_unique<DeferredList>(epoch, std::move(packets)));
   return true;
 }
 

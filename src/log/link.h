@@ -7,7 +7,6 @@
 #include "log/range.h"
 #include "pair/config.h"
 #include "replication/feed.h"
-#include "sctp/types/packet_list.h"
 
 // The byte stream between the two machines. The follower dials, and speaks first.
 namespace hitless::log {
@@ -181,8 +180,6 @@ class Link {
   bool Offer(ConnectionId id, const link::Message& message, size_t room = 0);
   // The same for messages that are encoded already.
   bool OfferAll(ConnectionId id, const SharedBytes& messages, size_t room);
-  // The same as link::Sacks, which the connection's thread encodes.
-  bool OfferList(ConnectionId id, Epoch epoch, sctp::SharedPackets packets, size_t room);
   void Close(ConnectionId id);
   void CloseAllBut(const std::optional<Session>& kept);
 

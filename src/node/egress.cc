@@ -50,14 +50,10 @@ void Egress::Transmit(sctp::Datagram datagram) {
 // Only a heavy load makes lists. They would add half to the log's one stream, so they leave from here wherever they
 // may. That takes evidence that this machine reaches their peers: an answer from each, and no probe to the contrary.
 void Egress::TransmitAll(const sctp::SharedPackets& packets) {
-  RepeatWhatMateMayHaveLost();
-  // The mate relays what is sent to its own address, so for those associations it has enough to do.
-  const bool is_own = IsOwn(packets->local);
-  const bool is_for_mate = packets->is_isolated ? is_own && MateSendsData() : packets->may_wait && !is_own;
-  if (is_for_mate && MateSendsSacks() && SendListByMate(packets)) return;
+  if (packets->may_wait && !IsOwn(packets->local) && MateSendsSacks() && SendSacksByMate(*packets)) return;
   const bool reaches_peers = !packets->is_untried && ReachesPeers();
   const bool needs_mate = !MaySendAsMate() || (MateServes() && !reaches_peers);
-  if (is_own ? !HasDetours() : !needs_mate) return context_.environment.SendPackets(packets);
+  if (IsOwn(packets->local) ? !HasDetours() : !needs_mate) return context_.environment.SendPackets(packets);
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
 }
 
@@ -79,25 +75,13 @@ bool Egress::SendByMate(const sctp::Datagram& datagram) {
   return true;
 }
 
-bool Egress::SendListByMate(const sctp::SharedPackets& packets) {
+bool Egress::SendSacksByMate(const sctp::PacketList& sacks) {
   constexpr size_t kBesideLog = 2 * kMiB;  // The log's backlog grows in a hiccup, which is when the mate helps most.
-  if (!context_.link.OfferList(mate_->session()->connection, epoch_, packets, mate_->backlog() + kBesideLog))
-    return false;
-  context_.counters.packets_sent_through_mate += packets->datagrams.size();
-  mate_->link_gauge().OnPacketSent(packets->size);
-  if (packets->is_isolated) with_mate_.emplace_back(context_.watch.awake(), packets);
+  const link::Sacks message{epoch_, sacks.datagrams};
+  if (!context_.link.Offer(mate_->session()->connection, message, mate_->backlog() + kBesideLog)) return false;
+  context_.counters.packets_sent_through_mate += sacks.datagrams.size();
+  mate_->link_gauge().OnPacketSent(sacks.size);
   return true;
-}
-
-// DATA that has died with the mate would wait for our timeout.
-void Egress::RepeatWhatMateMayHaveLost() {
-  constexpr Duration kMateSendsWithin = 30ms, kLongestSilence = 300ms;
-  if (with_mate_.empty()) return;
-  const AwakeTime sent_until =
-      context_.watch.awake() - std::min(context_.mate.silence(), kLongestSilence) - kMateSendsWithin;
-  while (!with_mate_.empty() && with_mate_.front().first < sent_until) with_mate_.pop_front();
-  if (MateServes()) return;
-  for (const auto& [offered_at, packets] : std::exchange(with_mate_, {})) context_.environment.SendPackets(packets);
 }
 
 // They are a third of the packets and a twentieth of their bytes, and no message waits for one that is lost. With
@@ -107,11 +91,6 @@ bool Egress::MateSendsSacks() const {
   const bool link_has_room = context_.load.bottleneck() != flow::Bottleneck::kLink && mate_->HasRoomForPackets();
   return link_has_room && context_.mate.node_status().keeps_up && context_.verdict.in_sync() &&
          context_.verdict.ReachesAllPeers(Other(context_.config.pair.side));
-}
-
-// Only at the highest rates, since a message then waits for the link once more. The mate must be able to send as us.
-bool Egress::MateSendsData() const {
-  return context_.steering.both_adopt() && (context_.load.pace().extra_sack_delay > 0s || context_.config.always_forks);
 }
 
 bool Egress::ReachesPeers() const {

@@ -39,9 +39,7 @@ class Egress {
   bool HasDetours() const;
   bool TakesDetour(const sctp::Datagram& datagram);
   bool SendByMate(const sctp::Datagram& datagram);
-  bool SendListByMate(const sctp::SharedPackets& packets);
-  void RepeatWhatMateMayHaveLost();
-  bool MateSendsData() const;
+  bool SendSacksByMate(const sctp::PacketList& sacks);
   bool ReachesPeers() const;
   bool SparesLink() const;
   bool MaySendAsMate() const;
@@ -50,7 +48,6 @@ class Egress {
   const Epoch epoch_;
   std::optional<MateFeed>& mate_;
   std::deque<Samples> last_samples_;
-  std::deque<std::pair<AwakeTime, sctp::SharedPackets>> with_mate_;  // DATA, and since when
 };
 
 }  // namespace hitless::node

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/deferred_bytes.h"
 #include "log/environment.h"
 #include "pair/config.h"
 #include "pair/heartbeat.h"
@@ -46,6 +47,7 @@ class Environment : public log::Environment {
 
   // Dials an authenticated, encrypted byte stream to the mate. Node::OnLinkOpened or OnLinkClosed follows.
   virtual ConnectionId OpenLink(pair::Network network) = 0;
+  virtual void SendDeferred(ConnectionId id, std::unique_ptr<DeferredBytes> bytes) { Send(id, bytes->Make()); }
 
   // For the operator's hook, which must hear of a role however short it is.
   virtual void ReportRole(pair::Role) {}

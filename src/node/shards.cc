@@ -1,7 +1,5 @@
 #include "node/shards.h"
 
-#include "sctp/standby.h"
-
 namespace hitless::node {
 
 Shards::Shards(Context& context, Log& log, replication::OutputGate& gate) : context_(context), log_(log) {
@@ -40,17 +38,15 @@ void Shards::Sink::Send(const sctp::Datagram& datagram) {
 sctp::PacketList& Shards::Sink::ListFor(const sctp::Datagram& datagram) {
   constexpr size_t kUsualPackets = 96;  // A larger block would take the allocator's slow way.
   const sctp::Route& route = datagram.route;
-  const bool is_isolated = datagram.may_wait && sctp::HasData(datagram);
   for (const auto& list : lists_) {
     if (list->may_wait == datagram.may_wait && list->local == route.local && list->transport == route.transport &&
-        list->is_untried == datagram.is_untried && list->is_isolated == is_isolated)
+        list->is_untried == datagram.is_untried)
       return *list;
   }
   sctp::PacketList& list = *lists_.emplace_back(std::make_shared<sctp::PacketList>());
   list.local = route.local;
   list.transport = route.transport;
   list.is_untried = datagram.is_untried;
-  list.is_isolated = is_isolated;
   list.may_wait = datagram.may_wait;
   list.Reserve(kUsualPackets);
   return list;

@@ -18,23 +18,6 @@ bool IsDataWithPayload(const wire::Chunk& chunk) {
   return chunk.type() == wire::ChunkType::kData && chunk.whole.size() > wire::Data::kHeaderSize;
 }
 
-// A little new DATA after a pause, for an address that has answered all of ours. A timeout may have been the mate's
-// fault.
-bool IsNextPacketIsolated(Instant now, const Paths& paths, const Sender& sender) {
-  constexpr Duration kPause = 10ms, kAfterTimeout = 1min;
-  constexpr int kFewChunks = 3;
-  const Tcb& tcb = paths.tcb();
-  const Outstanding& outstanding = sender.outstanding();
-  if (!sender.has_unsent() || outstanding.has_lost() ||
-      tcb.outbound.position().next > outstanding.horizon() + kFewChunks)
-    return false;
-  const Path& path = paths.Best();
-  const Destination& destination = paths.DestinationOf(path);
-  const size_t ours = tcb.local_addresses.size();
-  return destination.last_data_at <= now - kPause && destination.timed_out_at <= now - kAfterTimeout && ours > 1 &&
-         tcb.addresses.list[path.destination].reached_from + 1U == 1U << ours;
-}
-
 }  // namespace
 
 void Association::CheckSteady() {
@@ -92,7 +75,6 @@ Outcome Association::FlushSteady() {
   if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
   if (receiver_.PollRefusal()) Reassure();
   Bundler bundler(context_, tcb_);
-  if (context_.common.mate_sends_sacks && IsNextPacketIsolated(context_.now, paths_, sender_)) bundler.SetIsolated();
   receiver_.Flush(bundler, sender_.has_unsent());
   more_to_send_ = sender_.Flush(bundler);
   return std::nullopt;

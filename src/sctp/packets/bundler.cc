@@ -79,7 +79,7 @@ void Bundler::EndPacket() {
   // A chunk keeps its size once it has a TSN, whatever becomes of its path (RFC 9260, 7.3).
   const uint16_t limit = context_.common.path_mtus.LimitOf(route_);
   const bool fits = limit == 0 || sealed.size() <= PacketSizeFor(limit);
-  context_.Send(route_, sealed, may_wait_ || is_isolated_, control_.group.dscp, with_, perishable_,
+  context_.Send(route_, sealed, may_wait_, control_.group.dscp, with_, perishable_,
                 IsUntried(context_.config, control_, route_.remote), fits ? 0 : limit);
   packet_.reset();
 }

@@ -56,7 +56,6 @@ class Bundler {
     EndPacket();
     perishable_ = true;
   }
-  void SetIsolated() { is_isolated_ = true; }  // Its packets may wait, whatever their chunks.
 
  private:
   Context& context_;
@@ -66,7 +65,6 @@ class Bundler {
   GateMark with_;
   bool may_wait_ = false;  // every chunk of that packet
   bool perishable_ = false;
-  bool is_isolated_ = false;
 };
 
 }  // namespace hitless::sctp

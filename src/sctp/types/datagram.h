@@ -21,8 +21,7 @@ struct Route {
 struct Datagram {
   Route route;
   ByteView packet;
-  // A routine SACK, or under a heavy load DATA with no other near it: it holds up nothing else if it takes a few
-  // milliseconds more. The link does not carry this.
+  // Only a routine SACK: nobody is held up if it waits a few milliseconds for company. The link does not carry this.
   bool may_wait = false;
   uint8_t dscp = 0;
   uint8_t hop_limit = 0;           // zero for the host's own. The link does not carry this either.

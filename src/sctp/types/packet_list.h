@@ -44,7 +44,6 @@ struct PacketList {
   Transport transport = Transport::kUdp;
   bool is_untried = false;  // These two are as in each of them.
   bool may_wait = false;
-  bool is_isolated = false;  // They may wait, though each has DATA.
   std::vector<Datagram> datagrams;
   std::vector<uint8_t> peer_queues;  // of each, so that a sending thread reads only its own
   std::array<uint32_t, kPeerQueues> count_by_peer_queue{};

@@ -91,8 +91,8 @@ def test_a_wrong_name_is_refused_or_leaves_nothing_behind(make_site):
     b.config.write_text(right)
     site.start()
     tables = b.host.shell("nft list tables | sed 's/held_.*/held/'").splitlines()
-    assert tables == [
-        f"table {family} {name}" for name in ("hitless-site-b", "hitless_held") for family in ("inet", "arp")
+    assert sorted(tables) == [
+        f"table {family} {name}" for family in ("arp", "inet") for name in ("hitless-site-b", "hitless_held")
     ]
     site.start_peer([2905])
     site.await_associations(1)

@@ -123,6 +123,7 @@ So 700,000 are carried over UDP and 650,000 over IP, but **none of these runs ke
 
 - **Cards.** A machine that receives on its own cores does much worse than the plain rig shows, and that is the case of a real one. In one such run a quarter of the cores idled while the pair fell behind.
   We suspected that the receiving takes a fifth of the loop's core. It takes a ninth, and [the rig's timers take the fifth](cards.md).
+- **Lone SACKs** now [leave from the standby](standby-sends-sacks.md), and [the small savings](cheaper-packets.md) are built.
 - **The kernel's price for a packet over IP** is 1.6 times that of a bare loop, and only passing by the firewall would lower it by much.
 - **A takeover's lone SACKs** were still 125,000 a second in its first 300 ms at 436f68b6, which is half of what the successor sent.
 - **The host's own wait for company** (`Pace::wait_for_company`, about 70 lines) may have become needless, now that input gathers and a SACK waits for its answer. Compare `rated` and `rated,cards` without it.

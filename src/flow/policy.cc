@@ -85,7 +85,7 @@ std::optional<Bottleneck> Policy::bottleneck() const {
   using enum Bottleneck;
   if (!allowance().limits() && pace_.requests != Pace::Requests::kOneReadNowAndThen) return std::nullopt;
   if (DisksFill() >= 0.5 || commit_.wal_is_out_of_room || commit_.sends_fill_wal) return kDisks;
-  return LinksFill() >= 0.5 && !is_late() ? kLink : kProcessor;
+  return commit_.link_fill >= 0.5 && !is_late() ? kLink : kProcessor;
 }
 
 // What the peers' windows must answer for. A link's backlog is among it, unless requests have clearly made that.
@@ -200,9 +200,6 @@ void Policy::Batch() {
   constexpr Duration kLongestExtraSackDelay = 15ms;
   const Duration affordable = GrowWithRate(2 * kHeavyRate, kLongestExtraSackDelay) - AnswersWait();
   pace_.extra_sack_delay = std::max<Duration>({affordable, needed - kUsualLinger, 0s});
-  pace_.extra_sack_delay = std::min(
-      pace_.extra_sack_delay, std::max(pace_.linger - kUsualLinger,
-                                       OfMilliseconds(std::max(65 - commit_ms - regulator_.usual_wait_ms(), 15.0))));
 }
 
 void Policy::HoldBack() {

@@ -59,7 +59,6 @@ class Association {
   void EndSteady() { paths_.EndSteady(); }
   // After a packet: whether Flush would do nothing before those two deadlines.
   bool CanSkipFlush();
-  bool FlushSackAlone();
   // Asks the cache for all of it that a steady association uses, and for what its owner keeps just before it.
   void Prefetch(const void* from) const { ClaimMembers(from, paths_.end_of_steady_part()); }
   // The next step, for a Flush.

@@ -71,13 +71,6 @@ Outcome Association::OnPredictedPacket(const Incoming& incoming) {
 
 bool Association::CanSkipFlush() { return IsSteady() && receiver_.CanSkipFlush(); }
 
-bool Association::FlushSackAlone() {
-  if (!IsSteady()) return false;
-  Bundler bundler(context_, tcb_);
-  receiver_.Flush(bundler, /*data_follows=*/false);
-  return true;
-}
-
 Outcome Association::FlushSteady() {
   if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
   if (receiver_.PollRefusal()) Reassure();

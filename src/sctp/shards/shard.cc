@@ -176,10 +176,7 @@ void Shard::EnqueueDelayedSacks(Duration linger) {
     const AssociationId id = delayed_sacks_.PopFront().id;
     Entry* const entry = entries_.Find(id);
     if (!entry || entry->sack_listed_for > context_.now) continue;
-    if (!entry->queued && entry->delayed_bytes > 0 && context_.common.mate_sends_sacks &&
-        entry->association.FlushSackAlone()) {
-      Schedule(*entry, false);
-    } else if (linger == 0s || output_wait_ > 0s) {
+    if (linger == 0s || output_wait_ > 0s) {
       Enqueue(*entry, id);
     } else {
       entry->queued = true;

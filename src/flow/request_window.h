@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "flow/allowance.h"
 
 namespace hitless::flow {
 
@@ -35,11 +34,7 @@ class RequestWindow {
         static_cast<size_t>(kQueue / 1ms) * read / static_cast<size_t>(std::max<int64_t>(elapsed / 1ms, 1));
     // Requests are read in spurts, so one interval says little.
     lately_in_time_ = (3 * lately_in_time_ + in_time) / 4;
-    const bool limits = now < limited_until_;
-    const double kept = Kept(elapsed, kHabitLasts);
-    usual_in_time_ = kept * usual_in_time_ + (limits ? 0 : (1 - kept) * static_cast<double>(in_time));
-    const size_t for_hiccup = 4 * std::min(static_cast<size_t>(2 * usual_in_time_), lately_in_time_);
-    size_ = limits ? std::optional(std::max({kLeast, lately_in_time_, for_hiccup})) : std::nullopt;
+    size_ = now < limited_until_ ? std::optional(std::max(kLeast, lately_in_time_)) : std::nullopt;
   }
 
   std::optional<uint64_t> size() const { return size_; }
@@ -53,7 +48,6 @@ class RequestWindow {
 
   size_t read_ = 0;
   size_t lately_in_time_ = 0;
-  double usual_in_time_ = 0;
   Instant looked_at_{};
   Duration last_wait_{};
   int rises_ = 0;  // of that, in a row

@@ -85,15 +85,14 @@ std::optional<Bottleneck> Policy::bottleneck() const {
   using enum Bottleneck;
   if (!allowance().limits() && pace_.requests != Pace::Requests::kOneReadNowAndThen) return std::nullopt;
   if (DisksFill() >= 0.5 || commit_.wal_is_out_of_room || commit_.sends_fill_wal) return kDisks;
-  return LinksFill() >= 0.5 && !is_late() ? kLink : kProcessor;
+  return commit_.link_fill >= 0.5 && !is_late() ? kLink : kProcessor;
 }
 
 // What the peers' windows must answer for. A link's backlog is among it, unless requests have clearly made that.
 Duration Policy::PeersWait() const {
   const double excess = RequestsOverShare() < 1.15 ? std::max(LinksFill() - 0.5, 0.0) : 0;
   return OfMilliseconds(excess * Milliseconds(LinkGauge::kShortestPeriod)) +
-         std::max({AnswersWait() - (pace_.heavy ? std::min<Duration>(host_.threads_wait, kBacklogThatPauses) : 0s),
-                   work_.queued_wait, work_.deliveries_wait});
+         std::max({AnswersWait(), work_.queued_wait, work_.deliveries_wait});
 }
 
 Duration Policy::SendingBacklog() const {
@@ -154,7 +153,7 @@ void Policy::Sample(Instant now) {
   const Duration wait = std::exchange(least_wait_, Duration::max());
   regulator_.Step(passed, wait, std::exchange(unsampled_bytes_, 0));
   // Lingering spares only the cores, but under an allowance it also slows the peers that no window can.
-  const Duration peers_wait = std::max(allowance().limits() ? wait : std::min(wait, AnswersWait()), host_.threads_wait);
+  const Duration peers_wait = allowance().limits() ? wait : std::min(wait, AnswersWait());
   AdjustDelay(passed, std::max(peers_wait, host_.requests_wait));
   Batch();
 }

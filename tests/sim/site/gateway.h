@@ -56,6 +56,8 @@ class Gateway final : public Program, private node::Environment {
   void ReportCounters() const;
 
  private:
+  std::set<uint64_t> unread_;
+
   struct Trap {
     Effect effect;
     size_t count;

@@ -277,7 +277,7 @@ void PeerProbes::WalkOn(const sctp::Store& store) {
 bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer) const {
   const Duration since = context_.watch.AwakeSince(peer.probed_at), period = 1s * table_.slowdown();
   const auto period_of = [&](AwakeTime time) { return (time.time_since_epoch() + key * 1us) / period; };
-  if (since < kLeastPause + 5 * context_.load.packets_wait()) return false;
+  if (since < kLeastPause) return false;
   if (MustWaitForMissedPeers(peer)) return false;
   if (period_of(context_.watch.awake()) != period_of(peer.probed_at) || table_.OwesRound(peer)) return true;
   if (peer.pause && since + kBetweenSteps / 2 >= *peer.pause) return true;

@@ -1,7 +1,5 @@
 #include "site/gateway.h"
 
-#include "wire/packet.h"
-
 #include <numeric>
 
 #include "peer/packet.h"
@@ -217,16 +215,7 @@ void Gateway::Do(Effect effect, Function function) {
 }
 
 void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
-  // As a filter in the kernel might, at no cost: drops a repeat or a heartbeat whose like still waits to be read.
-  std::optional<uint64_t> key;
-  if (const auto parsed = wire::Packet::Parse(packet); parsed && machine_.processor.is_modelled()) {
-    const uint64_t tag = uint64_t{parsed->header.tag.value} << 32;
-    if (const auto data = parsed->chunks.Find(wire::ChunkType::kData)) key = tag | wire::Load32(data->value(), 0);
-    if (parsed->chunks.front().type() == wire::ChunkType::kHeartbeat) key = tag;
-  }
-  if (key && !unread_.insert(*key).second) return;
-  Post(Source::kPeers, [this, route, key, packet = std::move(packet)] {
-    if (key) unread_.erase(*key);
+  Post(Source::kPeers, [this, route, packet = std::move(packet)] {
     const sctp::Datagram datagram{route, packet};
     NoteRelay(datagram, /*outbound=*/false);
     if (machine_.config.shards > 1 && run_.dice.Percent(80)) {  // Another thread has read it.

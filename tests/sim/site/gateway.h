@@ -56,8 +56,6 @@ class Gateway final : public Program, private node::Environment {
   void ReportCounters() const;
 
  private:
-  std::set<uint64_t> unread_;
-
   struct Trap {
     Effect effect;
     size_t count;

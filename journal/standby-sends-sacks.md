@@ -95,3 +95,4 @@ So **it wins where the primary is saturated and nothing fails,** and is the one 
 And it makes a message depend on the standby's port and firewall, with a source address that is not that machine's. We have no clean run of the standby's power cut with it, none behind a stateful firewall, and none on the EPYC. Those three are what it needs.
 
 **Tests.** `SackPath.*` and `SacksOfAHeavyLoad.*`. With `--shards` the simulator's standby sends the SACKs at any load, and 640 seeds of eleven classes and of the usual mix passed before the last two of those mistakes were mended.
+So did 500 fresh seeds of five classes afterwards. With `always_parallel`, the drill `middleboxes.toml` passed behind `host-firewall`, `firewall` and `nat`, and its captures show the standby's SACKs.

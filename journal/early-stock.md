@@ -54,6 +54,9 @@ At the rated load the stock is now complete before the first second has passed. 
 **A file is made by direct writes of 256 KiB, and one sync.** Each piece used to be synced. We tried a sync for each MiB (b563a92b), so that a commit's flush could not find 4 MiB in a slow disk's cache.
 The stock then grew at 140 MB/s in place of 300, and the longest pass of each quarter of a second took 8 to 12 ms in place of 3. We take it that a write waits for the file system's log, to note the file's time.
 
+With [the writer in real time](writer-in-real-time.md) too, runs of 7 s on the Xeon had a p99 of 19 to 22 ms, and one of 207 with the rig's cores full. Our one run of 60 s had 271 ms, and a longest wait of 1,183.
+Other work then kept the rig's cores 98% busy, and we did not trace it.
+
 ## The hard cases
 
 One run each on the Xeon, at 600,000 a second over IP, with that slower growth.

@@ -299,8 +299,6 @@ Instant Node::NextRelease(Instant now) {
   return primary() && is_calm() ? primary()->NextRelease() : kLongAgo;
 }
 
-bool Node::AwaitsCommit() { return primary() && gate().CanRelease(primary()->latest()); }
-
 // Both machines apply the same facts, so both would stop. A wrong count only misjudges the room, and reveals nothing.
 void Node::CheckAccounts() {
   if (!replica_->mailboxes.RecountIfWrong()) return;

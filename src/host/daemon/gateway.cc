@@ -141,10 +141,6 @@ void Gateway::ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter, uint64_t
 // A timer that falls due between rounds waits too, since a turn of its own would cost as much as one with load.
 // Only the end of the second disk's grace does not, since output waits for it.
 void Gateway::Wait(Instant due) {
-  constexpr Duration kLongestRound = 2ms, kShortestRound = 1ms;
-  const Duration gather = node_.pace().gather;
-  next_round_at_ =
-      last_round_at_ + (node_.AwaitsCommit() ? std::min(2 * gather, kLongestRound) : std::min(gather, kShortestRound));
   gathers_ = Now() < next_round_at_;
   if (gathers_ && due <= turn_began_at_) return void(loop_.Wait(due, Urgency::kControl));
   const Instant release_at = gathers_ ? node_.NextRelease(Now()) : kNever;
@@ -168,7 +164,6 @@ void Gateway::TakeInput(Instant now) {
   };
   if (!loop_.Dispatch(std::min(kInputPerTurn, config_.node.pair.suspect_after / 6), release)) return;
   // Idle workers ping together, since they answer the same Role.
-  last_round_at_ = now;
   awaits_more_pings_ = now < next_round_at_ + kPingsGather && !IsNodeDue();
   next_round_at_ = now + node_.pace().gather;
 }

@@ -150,7 +150,6 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant waste_measured_at_ = kLongAgo;
   Instant turn_began_at_ = kLongAgo;
   Instant node_due_ = kLongAgo;
-  Instant last_round_at_ = kLongAgo;
   Instant next_round_at_ = kLongAgo;
   bool gathers_ = false;  // The load is left for the next round.
   bool awaits_more_pings_ = false;

@@ -95,7 +95,6 @@ void Pool::RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) {
   while (unfinished_ > 0 && Now() < began + kLongestSpinAtJoin) continue;
   for (Worker& worker : workers_) {
     if (unfinished_ == 0) return;
-    FetchIfPreempted(worker);
     const std::lock_guard wait(worker.in_fork);
   }
 }
@@ -158,7 +157,6 @@ void Pool::Work(size_t number) {
   for (Lock lock(mutex_); !stopping_; ++worker.steps) {
     const Instant now = Now();
     worker.looks_at = kLongAgo;
-    worker.busy_since = now;
     Job* const job = in_use_ ? MostUrgent(now) : nullptr;
     if (unclaimed_ != 0 && !(job && job->patience_ == 0s)) {
       lock.unlock();
@@ -184,33 +182,9 @@ void Pool::Sleep(Worker& worker, Lock& lock) {
   worker.sleeps = true;
   worker.looks_at = alarm;
   lock.unlock();
-  worker.busy_since = kNever;
-  for (Worker& other : workers_) {
-    if (FetchIfPreempted(other)) break;
-  }
   worker.wake.AcquireUntil(alarm);
   lock.lock();
   worker.sleeps = false;
-}
-
-// For a thread that is about to leave its core idle. A worker whose own clock stands still is waiting for another.
-bool Pool::FetchIfPreempted(Worker& worker) {
-  constexpr Duration kLongStep = 200us;
-  if (worker.busy_since.load() > Now() - kLongStep) return false;
-  const pthread_t thread = worker.thread.native_handle();
-  clockid_t clock{};
-  timespec before{}, after{};
-  pthread_getcpuclockid(thread, &clock);
-  clock_gettime(clock, &before);
-  clock_gettime(clock, &after);
-  if (before.tv_nsec != after.tv_nsec || is_fetching_.exchange(true)) return false;
-  cpu_set_t allowed{}, here{};
-  CPU_SET(sched_getcpu(), &here);
-  pthread_getaffinity_np(thread, sizeof allowed, &allowed);
-  pthread_setaffinity_np(thread, sizeof here, &here);
-  pthread_setaffinity_np(thread, sizeof allowed, &allowed);
-  is_fetching_ = false;
-  return true;
 }
 
 Pool::Job* Pool::MostUrgent(Instant now) const {

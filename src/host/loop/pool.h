@@ -104,8 +104,7 @@ class Pool {
     bool sleeps = true;
     Instant looks_at = kNever;  // for work: when it was called, or when its sleep ends
     uint64_t steps = 0;
-    Progress progress;                         // the loop's
-    std::atomic<Instant> busy_since = kNever;  // in a task or a step
+    Progress progress;  // the loop's
     Semaphore wake;
     Claim in_step;
     Mutex in_fork;
@@ -113,7 +112,6 @@ class Pool {
   };
 
   void Work(size_t number);
-  bool FetchIfPreempted(Worker& worker);
   void Sleep(Worker& worker, Lock& lock);
   Job* MostUrgent(Instant now) const;
   Instant NextDue() const;
@@ -125,7 +123,6 @@ class Pool {
   void UnlockAndWake(Lock& lock, WorkerSet called);
 
   std::deque<Worker> workers_;
-  std::atomic<bool> is_fetching_ = false;
 
   // The loop's.
   Duration cost_of_task_ = 1ms;  // of late

@@ -2,6 +2,7 @@
 
 #include "host/loop/common_rest.h"
 #include "host/loop/headroom.h"
+#include "host/loop/interrupt_loads.h"
 #include "host/loop/starvation.h"
 
 namespace hitless::host {
@@ -78,6 +79,26 @@ TEST(Headroom, LoopThatIsAlwaysBusyWithShortTurnsHasMuchToSpare) { EXPECT_NEAR(S
 TEST(Headroom, LoopThatIsAlwaysBusyWithLongTurnsHasLittle) { EXPECT_NEAR(SpareAt(475, 1ms), 0.05, 0.02); }
 
 TEST(Headroom, WhatTheMateDoesIsCountedIn) { EXPECT_NEAR(SpareAt(200, 1ms, 100), 0.4, 0.02); }
+
+InterruptLoads LoadsAfter(int intervals, const std::vector<double>& shares) {
+  InterruptLoads loads;
+  for (int interval = 0; interval < intervals; ++interval) {
+    for (int core = 0; core < std::ssize(shares); ++core) loads.Note(core, shares[core]);
+  }
+  return loads;
+}
+
+TEST(InterruptLoads, LoopLeavesACoreWithAQueueForTheQuietestAndStaysThere) {
+  const InterruptLoads loads = LoadsAfter(10, {0.2, 0.15, 0.02, 0.04});
+  EXPECT_EQ(loads.QuieterThan(1), 2);
+  EXPECT_EQ(loads.QuieterThan(2), std::nullopt);
+  EXPECT_EQ(loads.QuieterThan(3), std::nullopt);
+}
+
+TEST(InterruptLoads, LoopStaysIfAllCoresAreAlikeOrAfterOneBurst) {
+  EXPECT_EQ(LoadsAfter(10, {0.2, 0.15, 0.12}).QuieterThan(0), std::nullopt);
+  EXPECT_EQ(LoadsAfter(1, {0.3, 0}).QuieterThan(0), std::nullopt);
+}
 
 }  // namespace
 }  // namespace hitless::host

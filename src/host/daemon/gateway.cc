@@ -204,6 +204,7 @@ Instant Gateway::RunNode(Instant now) {
   node_due_ = node_.Turn(now, gathers_);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
   kernel_->SetLone(node_.is_lone_primary());
+  if (const std::optional<int> core = cores_.PollQuieterCore()) pool_.MoveLoopTo(*core);
   pool_.UseWorkers(node_.pace().uses_threads);
   peers_.SetPace(node_.pace(), node_.is_calm());
   connections_.SetPace(node_.pace());

@@ -42,6 +42,7 @@ pair::Processor CoreWatch::Look(Instant now) {
   const double passed = Milliseconds(now - std::exchange(read_at_, now)) / 1000;
   const Totals before = std::exchange(totals_, Read());
   if (is_first || totals_.cores != before.cores) return starvation_.processor();
+  FindQuieterCore(before, passed);
   const double programs = totals_.programs - before.programs, interrupts = totals_.interrupts - before.interrupts;
   const double own = programs > 0 ? (totals_.own - before.own) * programs / (programs + interrupts) : 0;
   Starvation::Usage usage{
@@ -55,6 +56,16 @@ pair::Processor CoreWatch::Look(Instant now) {
   }
   starvation_.Note(usage);
   return starvation_.processor();
+}
+
+void CoreWatch::FindQuieterCore(const Totals& before, double passed) {
+  for (const auto& [core, interrupts] : totals_.interrupts_by_core) {
+    const auto earlier = before.interrupts_by_core.find(core);
+    if (earlier != before.interrupts_by_core.end())
+      interrupt_loads_.Note(core, (interrupts - earlier->second) / passed);
+  }
+  if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO)
+    quieter_core_ = interrupt_loads_.QuieterThan(sched_getcpu());
 }
 
 void CoreWatch::FindThreads() {
@@ -97,7 +108,7 @@ void CoreWatch::AddCores(Totals& totals) const {
     ++totals.cores;
     totals.idle += (idle + awaiting_disk) / per_second;
     totals.programs += (user + nice + system) / per_second;
-    totals.interrupts += (hard + soft) / per_second;
+    totals.interrupts += totals.interrupts_by_core[static_cast<int>(core)] = (hard + soft) / per_second;
   }
 }
 

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <map>
+#include <optional>
+#include <utility>
 #include <vector>
 
+#include "host/loop/interrupt_loads.h"
 #include "host/loop/starvation.h"
 #include "host/system/file_descriptor.h"
 
@@ -13,6 +17,8 @@ class CoreWatch {
  public:
   // Call it in every turn, once the I/O threads have been started.
   pair::Processor Look(Instant now);
+  // The core that a look has found the loop better off on. It would not stay there unless it runs in real time.
+  std::optional<int> PollQuieterCore() { return std::exchange(quieter_core_, std::nullopt); }
 
  private:
   // These two are in seconds, so far.
@@ -27,9 +33,11 @@ class CoreWatch {
     double interrupts = 0;
     double own = 0;  // with the interrupts that it met
     std::vector<Thread> threads;
+    std::map<int, double> interrupts_by_core;
   };
 
   void FindThreads();
+  void FindQuieterCore(const Totals& before, double passed);
   Totals Read() const;
   void AddCores(Totals& totals) const;
 
@@ -38,6 +46,8 @@ class CoreWatch {
   Instant read_at_ = kLongAgo;
   Totals totals_;
   Starvation starvation_;
+  InterruptLoads interrupt_loads_;
+  std::optional<int> quieter_core_;
 };
 
 }  // namespace hitless::host

@@ -182,6 +182,7 @@ void Pool::Sleep(Worker& worker, Lock& lock) {
   worker.sleeps = true;
   worker.looks_at = alarm;
   lock.unlock();
+  loop_mover_.FetchIfWishedHere();
   worker.wake.AcquireUntil(alarm);
   lock.lock();
   worker.sleeps = false;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "host/loop/thread_mover.h"
 #include "host/system/claim.h"
 #include "host/system/mutex.h"
 #include "host/system/semaphore.h"
@@ -84,6 +85,9 @@ class Pool {
   // For a loop that has a moment to spare: takes one step of a job, if any is due.
   bool Help();
 
+  // The next worker that falls asleep on that core leaves it to the loop.
+  void MoveLoopTo(int core) { loop_mover_.Wish(core); }
+
   // Whether for a fifth of a second a worker has been in one step, or none has run though one should have.
   bool Hangs(Instant now);
 
@@ -123,6 +127,7 @@ class Pool {
   void UnlockAndWake(Lock& lock, WorkerSet called);
 
   std::deque<Worker> workers_;
+  ThreadMover loop_mover_;
 
   // The loop's.
   Duration cost_of_task_ = 1ms;  // of late

@@ -1,7 +1,8 @@
 # The rated load: how long a round should be
 
-**Decision.** A round stays at about 1 ms at the rated load. Longer ones make a message cheaper and later, and no length meets both 15 µs and a p99 of 5 ms.
-We kept the one that has the lowest p99 once the WAL's files exist.
+**Decision.** A round lasts 1.4 ms at the rated load, the loop does all of its sending, and between rounds it makes a turn only to release output.
+That takes a sixth to a fifth off a message's time, and adds 0.5 ms to its median wait and 1.6 to 2 ms to the p99. No length meets both 15 µs and a p99 of 5 ms.
+[The last section but one](#fewer-turns-and-longer-rounds) has those runs. Until 3.0.0 a round lasted 1 ms, for the reasons before it.
 
 ## Measured
 
@@ -68,6 +69,46 @@ That is `Wait(kLongAgo, kControl)` and `Dispatch` at the end of `Gateway::TakeIn
 
 No p99 of these runs can be trusted: the EPYC's were 6.9, 7.9 and 25 ms, and its host spoilt twelve more runs by stealing 250 to 430 s in each 30.
 The change also lets a command or the link be handled while packets have been dealt to the shards and not yet settled. Nothing does so today, so it needs a proof of its own.
+
+## Fewer turns and longer rounds
+
+A trace of the loop on the Xeon showed 3.5 turns in each round, which took 830 µs: 160 to read, 240 for the round's turn, 240 for the turn that releases and sends, and 50 for two that release nothing.
+Those two follow the standby's acknowledgement and the first disk's report. And 300 times a second the loop woke a worker for the last few packets, since the next round was due.
+
+Runs differ by more than these changes gain. So a temporary switch changed the rules every 0.2 or 0.3 s within one run of `rated,cards`, and each row sums 12 to 18 such spells.
+Time is the primary's, in percent of a core, with a standard error of about 2. So 90 is 15 µs a message. Waits are in ms, and outbound. Each row has the changes above it.
+
+| | Xeon: time | p50 | EPYC: time | p50, p90, p99 | EPYC, next run | p50, p90, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| rounds of 1 ms, a turn for each report | 110 | 2.7 | 104.5 | 2.9, 3.7, 4.7 | 118 | 3.1, 4.1, 5.9 |
+| a turn only to release (895980a8) | 104 | 2.7 | 103.5 | 2.9, 3.7, 5.5 | | |
+| the loop sends for 400 µs, though a round is due (24c0cefc) | | | 97.4 | 3.0, 4.2, 5.4 | | |
+| rounds of 1.2 ms | | | 91.6 | 3.2, 4.3, 5.8 | | |
+| **rounds of 1.4 ms** (in 196eb6ca) | | | **88.1** | 3.4, 4.7, 6.4 | **94.5** | 3.7, 5.4, 7.9 |
+| rounds of 1.7 ms | | | 82.6 | 3.7, 5.0, 6.1 | | |
+
+So the EPYC took 14.7 and 15.8 µs, where it had taken 17.4 and 19.7. Both sides have [the WAL's early stock](early-stock.md). Before that, rounds of 1 ms had a p99 of 5.5 to 6. In a third run the host kept the cores waiting for 405 s in 38, and the pair had a takeover.
+The skipped turns gain next to nothing on the EPYC, whose loop is so busy that the reports already came together. At 600,000/s on the Xeon they took the node's turns from 1,900 a second to 1,180, and its time from 390% to 373.
+
+These lost, on the Xeon. Its disk was shared, so its p99 says nothing, and ranged from 7 to 20 ms without any order.
+
+| | time | p50, p90 |
+| --- | --- | --- |
+| rounds of 1.5 ms, a turn for each report | 88.9 | 3.3, 4.5 |
+| and a turn only to release | 82.9 | 3.4, 4.5 |
+| and the second look, with one turn for all | 83.6 | 3.5, 4.5 |
+| rounds of 2 ms, a turn only to release | 77.2 | 3.8, 5.0 |
+| in another run: rounds of 1.5 ms, a turn only to release | 85.9 | 3.4, 4.8 |
+| and the loop finishes its sending | 81.5 | 3.3, 4.6 |
+| a round begins when the last is committed, after 1 to 2 ms | 75.3 | 3.5, 4.8 |
+| and the loop finishes its sending | 73.2 | 3.7, 5.3 |
+| the same, after 1 to 3 ms | 69.9 | 3.8, 5.7 |
+
+- **The second look gains nothing** once the idle turns are gone, so it needs no proof.
+- **Rounds that follow the commit** ("Try beginning a round when the last one is committed") were to keep a release from waiting behind a round. They only found a length of 2 ms, and cost and waited as fixed rounds of 2 ms do.
+
+**What stands in the way** of 10 µs and of 5 ms is the same. The EPYC's loop is still 77% busy, and does a round's reading, computing and sending one after another, so a commit that ends amid a round waits for it.
+To share that work costs more in wake-ups than it saves. In the Xeon's profile, of 79% of a core, the cards' polls had 15, the two TCP and link writes 10, the packets' sending 8, and our own code 40, with no function above 0.7.
 
 ## What is left
 

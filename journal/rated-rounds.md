@@ -105,7 +105,7 @@ These lost, on the Xeon. Its disk was shared, so its p99 says nothing, and range
 | the same, after 1 to 3 ms | 69.9 | 3.8, 5.7 |
 
 - **The second look gains nothing** once the idle turns are gone, so it needs no proof.
-- **Rounds that follow the commit** ("Try beginning a round when the last one is committed") were to keep a release from waiting behind a round. They only found a length of 2 ms, and cost and waited as fixed rounds of 2 ms do.
+- **Rounds that follow the commit** (c7ca7508) were to keep a release from waiting behind a round. They only found a length of 2 ms, and cost and waited as fixed rounds of 2 ms do.
 
 **What stands in the way** of 10 µs and of 5 ms is the same. The EPYC's loop is still 77% busy, and does a round's reading, computing and sending one after another, so a commit that ends amid a round waits for it.
 To share that work costs more in wake-ups than it saves. In the Xeon's profile, of 79% of a core, the cards' polls had 15, the two TCP and link writes 10, the packets' sending 8, and our own code 40, with no function above 0.7.

@@ -54,7 +54,7 @@ So a scheduler that wastes nothing would give a ninth more. Repeated spells did 
 **The loop took real time only after one wait of 10 ms,** which short spells seldom add up to. It now also takes it when it has waited for 12% of 100 ms (b967ab5c). The kernel then moves it as soon as its core is taken, and a worker that it waits for inherits that.
 On the EPYC, in an overload, a fork took 1,615 µs in place of 2,800, and the commit 14 ms in place of 19. It does nothing against a hypervisor, whose spells the guest cannot see.
 
-Fetching ("Try fetching a preempted worker to an idle core") gained 3% once more at 680,000/s, within the noise, and was removed. These were no better than the rules in force, in four or five spells of 0.4 s each:
+Fetching (8baa6c93) gained 3% once more at 680,000/s, within the noise, and was removed. These were no better than the rules in force, in four or five spells of 0.4 s each:
 
 | | 680,000/s, stolen: ran, p50 in | 1,050,000/s, cards: ran, p99 out |
 | --- | --- | --- |
@@ -90,7 +90,7 @@ With cards, four of the six cores have a receive queue, and the loop ran on thos
 | **to the two without a queue** | 35% | 31% | 17, 40 |
 | to the four with one | 24% | 19% | 21, 92 |
 
-A lasting binding would trap the loop if a higher priority took those cores. So `InterruptLoads` names the quietest core, a worker that is about to sleep there fetches the loop, and the loop may then run anywhere again.
+A lasting binding would trap the loop if a higher priority took those cores. So `InterruptLoads` names the quietest core, a worker that is about to sleep there fetches the loop, and the loop may then run anywhere again (9ff0baf7).
 Only a loop in real time stays where it is put, so no other is moved. In five spells of 0.8 s, each begun on a core with a queue, the primary's loop then spent 90% of its turns on the others in place of 25%, and the standby's 57% in place of 3%.
 That run was overloaded at 780,000/s. It carried 780,000 with the move and 722,000 without, and the standby's loop slept for 10% of its time in place of 2%. The spells share one backlog, so the waits show nothing. It was not timed on the EPYC.
 

@@ -45,6 +45,17 @@ A site whose tracking still knows the older associations, and not the newer, mak
 
 **The address** waits for a second at most, and only under a heavy load. The standby is in sync meanwhile, but the pair says `protected` about 0.2 s later.
 
+## With all of it
+
+These four runs of `whole` had every change, and the other work of 3.1.0 so far. In each the peers' and applications' cores were at their limit, and just after the last we found simulators at normal priority on those cores. So they show no pass, and their misses may be the machine's.
+
+| | worst wait, ms | when |
+| --- | --- | --- |
+| 750, IP | 446 | not in the cut, which had 384 |
+| 750, IP, with cards | **501** | in the cut |
+| 750, UDP, with cards | **15,963** | It fell behind as the load came on, 6 s before the cut. |
+| 600, UDP, with cards | **679** | not in the cut, which had 514 |
+
 ## What failed
 
 - **To send every SACK that may be owed at once** (120e2117). Each such SACK starts a peer's timer again, so we expected the worst wait to fall to 170 ms. But 20,000 packets lay unsent, and the node read nothing for 25 ms.

@@ -64,6 +64,7 @@ The saving should then show as capacity, and in the figure for a message only to
 | That, with three times the limit for inlining | 1,540 → 1,555 | It made 68 calls in place of 90, and 3.5% fewer instructions. |
 | That, with a profile from `pair_speed` | 1,540 → 1,495 | It made 46 calls, and 14% fewer instructions. The core would be compiled twice. It was not tried on the EPYC. |
 | Reserving a decoded list, and fetching just a delivery's own size | 1,718 → 1,720 | |
+| Comparing the application's name without `memcmp` | 1,722 → 1,722 | |
 
 ## What we guessed wrong
 

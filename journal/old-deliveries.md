@@ -1,6 +1,6 @@
 # The deliveries of a worker that lags
 
-**Decision.** Deliveries that stay far behind a mailbox's cursor lie in pages of 64 numbers. They are copied and removed by the page, and a commit's check copies none. That takes under a third of the time that it did.
+**Decision.** Deliveries that stay far behind a mailbox's cursor lie in pages of 64 numbers. They are copied and removed by the page, and a commit's check copies none. In an overload they took a third of each loop, and now take under 6%.
 
 ## The problem
 
@@ -31,5 +31,16 @@ Each was searched for and copied into a run of its own three times: to be delive
 
 In a profile with a lag of 1.5 s, the old deliveries took about 7.5% of the primary before and 2.2% after. Neither build ended that run in order, since the benchmark's peers heed no window and resend nothing.
 
-The longest step has all shards' work in it, on one core, for three commits of 4,096 deliveries each. So it does not show that a commit now fits the lease.
+In the real pair, `tools/speed.py ten=1100,hiccup,ip` overloads the Xeon. These are two seeds, in opposite orders. The rig's own cores were at their limit in all four runs, and all four miss the hiccup's aim.
+
+| | before | after |
+| --- | --- | --- |
+| the mailbox's deliveries, % of the primary's loop | 32, 34 | 1.3, 3.9 |
+| and of the standby's | 31, 33 | 1.9, 5.7 |
+| longest wait, s | 13.0, 9.5 | 3.9, 4.9 |
+| p50, s | 3.3, 2.4 | 0.2, 1.0 |
+
+So the tree fed the overload: the later the workers were, the more each delivery cost.
+
+The benchmark's longest step has all shards' work in it, on one core, for three commits of 4,096 deliveries each. So it does not show that a commit now fits the lease.
 A commit is still one step, and may consume 65,536 deliveries.

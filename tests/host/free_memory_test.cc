@@ -30,7 +30,7 @@ TEST(FreeMemory, IsKeptOnlyUnderLoadAndNoMemoryIsMoved) {
   uint64_t facts = 0;
   for (const bool is_heavy : {true, false}) {
     for (const Instant limit = Now() + 60s; memory.is_kept() != is_heavy && Now() < limit;) {
-      memory.Note(0, facts += is_heavy ? 1'000'000 : 0);
+      memory.Note(facts += is_heavy ? 1'000'000 : 0);
       std::this_thread::sleep_for(10ms);
     }
     EXPECT_EQ(memory.is_kept(), is_heavy);

@@ -216,7 +216,7 @@ void Gateway::FollowHost(Instant now) {
     if (node_.role() != pair::Role::kPrimary && !node_.hears_mate() && socket->refuses_mate())
       node_.OnOtherKey(now, socket->last_refused());
   }
-  huge_pages_.Note(node_.store().table().size(), node_.store().table().touch_count());
+  free_memory_.Note(node_.store().table().touch_count());
   if (node_.holds_associations_over_ip() && !has_bare_ip_ && now >= bare_ip_tried_at_ + kSocketRetry) {
     bare_ip_tried_at_ = now;
     const absl::Status opened = peers_.Open(config_, /*also_bare_ip=*/true);

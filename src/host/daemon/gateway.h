@@ -145,7 +145,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   std::unique_ptr<SearchSockets> search_;
   CoreWatch cores_;
-  FreeMemory huge_pages_;
+  FreeMemory free_memory_;
   size_t wasted_memory_ = 0;
   Instant waste_measured_at_ = kLongAgo;
   Instant turn_began_at_ = kLongAgo;

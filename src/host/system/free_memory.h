@@ -14,7 +14,7 @@ namespace hitless::host {
 class FreeMemory {
  public:
   // From any thread, with a count of the facts so far.
-  void Note(size_t /*associations*/, uint64_t facts) { facts_.store(facts, std::memory_order_relaxed); }
+  void Note(uint64_t facts) { facts_.store(facts, std::memory_order_relaxed); }
   bool is_kept() const { return is_kept_; }
 
  private:

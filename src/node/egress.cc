@@ -117,8 +117,9 @@ bool Egress::MateServes() const {
 
 bool Egress::IsMateCutOff() const {
   const Side self = context_.config.pair.side;
-  return context_.verdict.Fails(Other(self), pair::Check::kPeers) ||
-         (context_.verdict.Fails(Other(self), pair::Check::kLoss) && context_.verdict.ReachesAllPeers(self));
+  const auto fails = [&](pair::Check check) { return context_.verdict.Fails(Other(self), check); };
+  return fails(pair::Check::kPeers) ||
+         ((fails(pair::Check::kLoss) || fails(pair::Check::kSomePeers)) && context_.verdict.ReachesAllPeers(self));
 }
 
 bool Egress::IsOwn(const IpAddress& address) const {

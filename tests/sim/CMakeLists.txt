@@ -150,6 +150,7 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 
 # Each of these has one known seed. If a change of the core makes that pass, see whether the trace still has its history.
 add_test(NAME sim.calls_no_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --mid-upgrade --seed 2707081292)
+add_test(NAME sim.sends_no_data_by_a_mate_that_misses_its_peer COMMAND hitless-sim --class verdicts --shards --seed 9902737)
 add_test(NAME sim.sees_a_fault_behind_a_half_open_association COMMAND hitless-sim --class churn --settings varied --mid-upgrade --seed 4924)
 add_test(NAME sim.sees_a_fault_behind_another_half_open_association COMMAND hitless-sim --class churn --settings varied --seed 4172)
 

@@ -4,6 +4,7 @@
 The shards only read that allowance, so it costs the loop nothing for a message. A backlog that is draining is never limited.
 
 [A later entry](repeats-in-an-overload.md) corrects this one: the lean peer's congestion window grew too slowly, and equal shares take 3 s again.
+[Another](sends-wait-for-sacks.md) puts a step before the others: sends wait for a SACK.
 
 ## The problem
 

@@ -91,7 +91,7 @@ Six more runs met [a real-time loop on another core](huge-pages.md#beside-a-real
 In real time the loop has only 37% of the core. It takes the thief for another gateway's loop, and keeps [the common rest](own-lateness.md#three-programs-on-one-core). The WAL's thread then ran for 2 to 9 ms a second and waited for 400.
 We took that for the cause, and gave it real time too. That run was one of the six, so it proves nothing, but the thread needed no more time than before, and the goodput was no better.
 
-We mended nothing. The peers send up to 190,000 packets a second, and usrsctp needs an answer in 0.7 s, which makes 28,000. By our estimate the system calls for those alone fill half a core. So the cure is the filter in the kernel, below.
+We mended nothing. The peers send up to 190,000 packets a second, and usrsctp needs an answer in 0.7 s, which makes 28,000. By our estimate the system calls for those alone fill half a core. So the cure is the filter in the kernel, below. [A later trial](sends-wait-for-sacks.md#crowds-on-slow-cores) found it to be only part of one.
 
 ## What stands in the way
 

@@ -286,13 +286,10 @@ Outcome ChangeMessages(const RemoteMailbox& mailbox, const std::string& verb,
                  entries.size(), done);
 }
 
-}  // namespace
-
-Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options) {
+Outcome RunVerb(const host::Config& config, const Pair& pair, const std::string& verb, const MailboxOptions& options) {
   const bool only_reads = verb == "list" || verb == "export";
   if (!only_reads && verb != "import" && options.names.empty() && !options.all && !options.retained)
     return absl::InvalidArgumentError("No message is named. Give --name, or --all without a value.");
-  const Pair pair = Pair::Around(config);
   const absl::StatusOr<RemoteMailbox> mailbox = RemoteMailbox::Find(pair, options.application);
   if (!mailbox.ok()) return mailbox.status();
   if (verb == "import") return ImportMessages(*mailbox);
@@ -305,6 +302,20 @@ Outcome Mailbox(const host::Config& config, const std::string& verb, const Mailb
   if (!entries.ok()) return entries.status();
   if (!only_reads) return ChangeMessages(*mailbox, verb, *entries, options);
   return verb == "list" ? PrintMessages(*entries, /*waiting=*/true) : ExportMessages(*entries);
+}
+
+}  // namespace
+
+// Version 3.0.0 takes these commands only in clear, and this one sends another machine nothing in clear.
+Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options) {
+  const Pair pair = Pair::Around(config);
+  const Outcome outcome = RunVerb(config, pair, verb, options);
+  const Node* const primary = pair.Primary().value_or(nullptr);
+  const std::optional<std::string> release = primary != nullptr ? primary->OtherRelease() : std::nullopt;
+  if (outcome.ok() || !release || primary == &pair.nodes.front()) return outcome;
+  return absl::Status(outcome.status().code(),
+                      fmt::format("{}\nThe primary, {}, runs version {}, so run this command there.",
+                                  std::string(outcome.status().message()), primary->name, *release));
 }
 
 }  // namespace hitless::cli

@@ -8,6 +8,7 @@
 #include "health/verdict.h"
 #include "host/daemon/ownership.h"
 #include "host/system/clock.h"
+#include "host/version.h"
 
 namespace hitless::cli {
 namespace {
@@ -74,6 +75,13 @@ std::string Node::WhyNotRedundant() const {
     if (caveat.at("name") == "untested") return Text(caveat.at("description"));
   }
   return Text(status->at("why_unprotected"));
+}
+
+std::optional<std::string> Node::OtherRelease() const {
+  const auto release_of = [](const std::string& version) { return version.substr(0, version.find('+')); };
+  if (!status.ok()) return std::nullopt;
+  const std::string release = release_of(Text(status->at("version")));
+  return release != release_of(host::Version()) ? std::optional(release) : std::nullopt;
 }
 
 std::string Node::WhyNotStop(const std::string& node) const {

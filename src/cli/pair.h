@@ -25,6 +25,8 @@ struct Node {
   // The standby is in sync, and neither machine has a flaw. Planned work needs no more than that.
   bool redundant_pair() const { return status.ok() && status->at("redundant"); }
   std::string WhyNotRedundant() const;
+  // Its version, if it answers and is of another release than this command.
+  std::optional<std::string> OtherRelease() const;
   // What keeps the pair from being fully protected, if it is so in part. The census, unless it is null, is newer than
   // the verdict.
   std::string Caveats(const Json& failover_methods) const;

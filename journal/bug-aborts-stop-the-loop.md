@@ -39,12 +39,12 @@ A gateway sometimes kept 3 to 9 GB for over 10 s after it had drained. `HugePage
 
 **Tests.** `LongQueues.*`, `BehindNotices.*` and `ReturnedQueue.*`.
 
-**Run again** on 3.1.0's later code, with two cores for each gateway, one run each.
+**Run again** on 3.1.0's later code, with two cores for each gateway.
 
 | script | result |
 | --- | --- |
 | `full_size.py held fill --power-cut 2` | No call was lost, and the longest wait was 0.7 s. Turns took up to 15 ms. Memory was back at 166 and 204 MiB. |
-| `full_size.py sends abort --power-cut 4` | It passed. Its figures were not kept. |
+| `full_size.py sends abort --power-cut 4`, twice | Both passed, and only the second's figures were kept. The longest wait was 0.5 s, and turns took up to 32 ms. Memory was back at 150 and 160 MiB. |
 | limits-2 with 800 associations, twice its size | No call was lost, and the longest wait was 0.3 s. Turns took up to 18 ms. |
 | limits-1 with disks of 1 GiB, twice its size, for 60 s | It passed. |
 | `status_request_holds_up_the_exit.py` | Four exits took 0.15 to 0.20 s, and no association ended. |

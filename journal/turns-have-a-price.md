@@ -17,7 +17,7 @@ Five histories let a crowd of 40 associations go of long queues at once. In thos
 | Basic blocks, by the compiler's coverage | It sees everything and replays, but needs a second build of the core, and the suite must build on two cores. Not tried. |
 | **Facts, logged bytes and allocations** | The core needs no change, and no seed is redrawn. It misses a loop that only reads. |
 
-Ordinary seeds stay far below the budget: of 1,310 in eight classes, two had a turn of over 2 ms.
+Ordinary seeds stay far below the budget: of 1,310 in eight classes, two had a turn of over 2 ms. None of 6,784 fresh seeds of all classes outlasted it.
 
 ## What it catches
 
@@ -40,5 +40,6 @@ limits-3 never had a long turn, so a budget alone cannot see it. That is why the
 
 ## What is left
 
-- One end restates its whole send queue to a follower that is amid a snapshot. With the default `send_buffer` that is within the budget: such turns came to between 2 and 8 ms here. It grows with that setting.
+- One end restates its whole send queue to a follower that is amid a snapshot. With the default `send_buffer` that is within the budget, at 2 to 8 ms. A queue of 32 MiB is priced at 34 ms (`sim.known_bug_end_of_a_huge_queue`). No cure was built.
+  The primary could wait with the end until its own followers have the queue, but it knows nothing of the standby's WAL. So that takes a new fact, which has each follower restate one more slice, and an end that can wait between turns whatever its cause.
 - A standby applies all that has reached it. One that was five times slower than `WorkPace` assumes, and was catching up, fell behind the ends and had turns of 11 to 47 ms. That run did not replay, for the reason above.

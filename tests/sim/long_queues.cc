@@ -127,6 +127,29 @@ void ReleaseLongQueues(Site& site, KnownStall::Variant /*variant*/) {
   if (kRelease == Release::kPeersVanish) LetGo(site, Release::kPeersRestart);
 }
 
+void PrepareOneHugeQueue(Plan& plan, KnownStall::Variant variant) {
+  PrepareLongQueues(plan, variant);
+  plan.peers.resize(1);
+  plan.correspondence.largest = 20'000;
+  for (sctp::Listener& listener : plan.config.sctp.listeners) listener.group.send_buffer = 64 * kMiB;
+}
+
+// The control has only as much as the default `send_buffer` takes.
+void EndOneHugeQueue(Site& site, KnownStall::Variant variant) {
+  site.circumstances.timed = false;
+  Pass(site, 1s);
+  Peer& peer = site.peers.front();
+  peer.Act([](PeerAssociation& association) { association.SetReading(false); });
+  const size_t enough = variant == KnownStall::Variant::kBug ? 32 * kMiB : sctp::PeerGroup().send_buffer;
+  AwaitStore(site, "the send queue does not fill", [&](const sctp::Store& store) {
+    site.applications().front()->Write(100);
+    return store.outbound_bytes() >= enough;
+  });
+  BeginSnapshots(site);
+  peer.Act([](PeerAssociation& association) { association.Abort(); });
+  Pass(site, 1s);
+}
+
 }  // namespace
 
 std::map<std::string, KnownStall> LongQueues() {
@@ -134,6 +157,7 @@ std::map<std::string, KnownStall> LongQueues() {
           {"peers-abort", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersAbort>}},
           {"application-aborts", {PrepareLongQueues, ReleaseLongQueues<Release::kApplicationAborts>}},
           {"peers-restart", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersRestart>}},
+          {"huge-queue", {PrepareOneHugeQueue, EndOneHugeQueue}},
           {"peers-vanish", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersVanish>}}};
 }
 

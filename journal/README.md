@@ -252,26 +252,14 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalls the peers.
-- [empty-table-is-full](bug-empty-table-is-full.md): An empty table is "full".
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-erlang-never-rests](bug-exec-erlang-never-rests.md): An Erlang program never rests.
 - [exec-full-peer-stops-receipts](bug-exec-full-peer-stops-receipts.md): One peer that does not read stops all receipts of `rest`.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
-- [finish-is-forgotten](bug-finish-is-forgotten.md): A rolling restart takes back the 60 s after `Finish`.
-- [fleet-reload-refuses-a-password](bug-fleet-reload-refuses-a-password.md): `fleet reload` cannot change a pair's etcd password.
-- [local-user-locks-out](bug-local-user-locks-out.md): An application's local user can keep a gateway from starting, and a spare from claiming.
-- [lost-claim-blocks-a-spare](bug-lost-claim-blocks-a-spare.md): A spare that once lost a race serves nobody, and says `idle`.
-- [maintenance-on-a-hung-disk](bug-maintenance-on-a-hung-disk.md): `maintenance on` with a hung disk blocks the local commands.
-- [notices-repeat-after-many-boots](bug-notices-repeat-after-many-boots.md): Committed notices come again after many boots.
-- [renamed-nodes-change-sides](bug-renamed-nodes-change-sides.md): Nodes whose new names sort the other way stop the pair.
-- [side-addresses-outlive-a-crash](bug-side-addresses-outlive-a-crash.md): A crashed gateway leaves its side's link and management addresses.
-- [skip-hides-fresh](bug-skip-hides-fresh.md): After `skip`, `Resumed` hides that the state was lost.
-- [trace-keeps-the-folder](bug-trace-keeps-the-folder.md): A replaced machine cannot be cleaned for another pair.
 
 ### Partly mended
 
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
-- [answer-to-a-predecessors-request](bug-answer-to-a-predecessors-request.md): A Diameter request got the answer to another subscriber's.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
 - [audit-aborts-a-sound-primary](bug-audit-aborts-a-sound-primary.md): The audit aborted a primary, and a last machine never started.
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
@@ -283,8 +271,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [dead-programs-kernel-acknowledges](bug-dead-programs-kernel-acknowledges.md): A killed program's kernel went on acknowledging, and those copies expired.
 - [exec-done-messages-are-set-aside](bug-exec-done-messages-are-set-aside.md): `hitless exec` set aside messages that were done.
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
-- [exec-export-without-a-successor](bug-exec-export-without-a-successor.md): With no successor yet, the export hid all that was in doubt.
-- [exec-go-readers](bug-exec-go-readers.md): Under `rest`, a Go program with several readers lost the messages in hand.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
@@ -330,9 +316,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [registration-is-swallowed](bug-registration-is-swallowed.md): An ASP's successor was given the answer to another registration.
 - [reload-splits-the-pair](bug-reload-splits-the-pair.md): A reload split the pair while the mate could not be asked.
 - [removal-promises-the-other-copy](bug-removal-promises-the-other-copy.md): `spool remove` said that the other machine's copy stays, and it did not.
-- [renamed-nodes-never-serve](bug-renamed-nodes-never-serve.md): Renaming the nodes stopped the pair for good.
 - [renumbering-splits-the-segment](bug-renumbering-splits-the-segment.md): While the service addresses were changed, the machines missed each other.
-- [replaced-machine-keeps-its-retained-reads](bug-replaced-machine-keeps-its-retained-reads.md): An export omitted what a replaced machine had retained.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
@@ -370,6 +354,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [absent-machine-is-forgotten](bug-absent-machine-is-forgotten.md): An absent machine's disk and spools were forgotten.
 - [anothers-association-said-ended](bug-anothers-association-said-ended.md): Another worker's live association was said to have ended.
 - [answer-overtakes-the-backlog](bug-answer-overtakes-the-backlog.md): The answer to an order overtook the backlog that `hitless exec` waits out by it.
+- [answer-to-a-predecessors-request](bug-answer-to-a-predecessors-request.md): A Diameter request got the answer to another subscriber's.
 - [answers-that-leave-messages-out](bug-answers-that-leave-messages-out.md): `export` and `status` left messages out without a word.
 - [arbiter-from-a-service-address](bug-arbiter-from-a-service-address.md): Connections to etcd left from a service address.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
@@ -426,6 +411,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [earlier-proxy-releases-held-copies](bug-earlier-proxy-releases-held-copies.md): During a roll, the earlier release deleted a dead backend's copies.
 - [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
 - [earlier-standby-says-protected](bug-earlier-standby-says-protected.md): A node of the earlier version says "protected" while its mate says not.
+- [empty-table-is-full](bug-empty-table-is-full.md): An empty table is "full".
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
 - [ended-overload-is-replayed](bug-ended-overload-is-replayed.md): A radio node's successor was replayed an overload that had ended.
 - [examples-and-ordinary-peers](bug-examples-and-ordinary-peers.md): The examples died of ordinary peers, or harmed them.
@@ -447,6 +433,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-ended-association-in-the-way](bug-exec-ended-association-in-the-way.md): An association that had ended swallowed sends, or killed each successor.
 - [exec-error-erases-a-request](bug-exec-error-erases-a-request.md): An M3UA Error about another message kept an ASP Active out of the replay.
 - [exec-exception-destroys-the-backlog](bug-exec-exception-destroys-the-backlog.md): A close destroyed the unread messages, and an uncaught exception closed everything.
+- [exec-export-without-a-successor](bug-exec-export-without-a-successor.md): With no successor yet, the export hid all that was in doubt.
 - [exec-failed-replay](bug-exec-failed-replay.md): A replay that failed cost the association's messages.
 - [exec-failed-sends-vanish](bug-exec-failed-sends-vanish.md): Accepted sends vanished when no program read their notices.
 - [exec-false-end-of-file](bug-exec-false-end-of-file.md): A program that had lost its place was shown a clean end of a stream that it had not had whole.
@@ -457,6 +444,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
 - [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
+- [exec-go-readers](bug-exec-go-readers.md): Under `rest`, a Go program with several readers lost the messages in hand.
 - [exec-held-request](bug-exec-held-request.md): A held request was set aside though it could be given again.
 - [exec-inference-destroys](bug-exec-inference-destroys.md): A wrong guess about a finished message destroyed it, so the pair now retains each read.
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
@@ -525,9 +513,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
 - [finish-before-the-news](bug-finish-before-the-news.md): `Finish` said yes for commits that no gateway had.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
+- [finish-is-forgotten](bug-finish-is-forgotten.md): A rolling restart takes back the 60 s after `Finish`.
 - [flapping-asp-is-left-inactive](bug-flapping-asp-is-left-inactive.md): An ASP that did not wait for its acknowledgements was left inactive.
 - [fleet-commands-stop](bug-fleet-commands-stop.md): One pair stopped the fleet's commands, and one file a gateway.
 - [fleet-passes-over-idle-spares](bug-fleet-passes-over-idle-spares.md): `fleet reload` and `fleet roll` passed over idle spares.
+- [fleet-reload-refuses-a-password](bug-fleet-reload-refuses-a-password.md): `fleet reload` cannot change a pair's etcd password.
 - [flipped-bit-in-the-last-batch](bug-flipped-bit-in-the-last-batch.md): A flipped bit in the WAL's last batch passed for a torn write.
 - [floating-address-goes-back](bug-floating-address-goes-back.md): A floating address went back to a deaf primary.
 - [floating-address-on-a-bad-port](bug-floating-address-on-a-bad-port.md): A floating address stayed on a bad port.
@@ -572,11 +562,14 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
 - [lists-drawn-at-random](bug-lists-drawn-at-random.md): Among 1,000 peers, half of them just dead, a peer that only the standby missed could go unreported for 5 s.
 - [lists-pass-over-spools](bug-lists-pass-over-spools.md): Two lists said nothing of what the gateway knew of its spools.
+- [local-user-locks-out](bug-local-user-locks-out.md): An application's local user can keep a gateway from starting, and a spare from claiming.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
+- [lost-claim-blocks-a-spare](bug-lost-claim-blocks-a-spare.md): A spare that once lost a race serves nobody, and says `idle`.
 - [lowered-limit-spends-the-reserve](bug-lowered-limit-spends-the-reserve.md): A lowered receive limit made peers abort.
 - [mailbox-commands-in-clear](bug-mailbox-commands-in-clear.md): `hitless mailbox` sent messages over the network in clear.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
 - [maintenance-lost-as-a-spare](bug-maintenance-lost-as-a-spare.md): A machine in maintenance could lead another pair.
+- [maintenance-on-a-hung-disk](bug-maintenance-on-a-hung-disk.md): `maintenance on` with a hung disk blocks the local commands.
 - [maintenance-unreadable](bug-maintenance-unreadable.md): Maintenance that root gave an idle spare had no effect.
 - [make-check-does-not-compile](bug-make-check-does-not-compile.md): `make check` did not compile.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
@@ -589,6 +582,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [no-offer-in-an-older-arbiter](bug-no-offer-in-an-older-arbiter.md): A lone primary with an older arbiter got no spare.
 - [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
 - [notice-aborts-both-gateways](bug-notice-aborts-both-gateways.md): A peer's address came back in a burst, and both gateways aborted.
+- [notices-repeat-after-many-boots](bug-notices-repeat-after-many-boots.md): Committed notices come again after many boots.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.
 - [old-wal](bug-old-wal.md): After an old WAL, things vanished without a word.
 - [old-write-error](bug-old-write-error.md): An old write error made the next process call its WAL corrupt.
@@ -644,8 +638,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
 - [removed-spool-returns](bug-removed-spool-returns.md): `spool remove` was forgotten while the spool waited for a machine.
 - [removed-wal-goes-unseen](bug-removed-wal-goes-unseen.md): Files of the WAL could go missing unseen.
+- [renamed-nodes-change-sides](bug-renamed-nodes-change-sides.md): Nodes whose new names sort the other way stop the pair.
+- [renamed-nodes-never-serve](bug-renamed-nodes-never-serve.md): Renaming the nodes stopped the pair for good.
 - [renamed-pair-forgets-reads](bug-renamed-pair-forgets-reads.md): Renaming a pair hid its reads in doubt.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
+- [replaced-machine-keeps-its-retained-reads](bug-replaced-machine-keeps-its-retained-reads.md): An export omitted what a replaced machine had retained.
 - [replaced-machine-takes-the-addresses](bug-replaced-machine-takes-the-addresses.md): A replaced machine took its side's addresses from the living holder.
 - [replaced-twin-reads-on](bug-replaced-twin-reads-on.md): A replaced twin went on getting new batches, unflagged.
 - [replayed-heartbeat](bug-replayed-heartbeat.md): A replayed heartbeat made two primaries.
@@ -677,10 +674,12 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [sharded-tests-follow-a-tag](bug-sharded-tests-follow-a-tag.md): Two tests of the engine passed only in the first shard.
 - [shipped-recipes](bug-shipped-recipes.md): Two shipped recipes stopped all traffic, and the unit denied `mincore`.
 - [short-exchange-overflows](bug-short-exchange-overflows.md): An exchange of 5.6 KB counted as over 8 KiB.
+- [side-addresses-outlive-a-crash](bug-side-addresses-outlive-a-crash.md): A crashed gateway leaves its side's link and management addresses.
 - [simulated-backend-is-back-and-hung](bug-simulated-backend-is-back-and-hung.md): A simulated backend came back from an outage, and still hung.
 - [simulated-disk-never-recovers](bug-simulated-disk-never-recovers.md): A simulated disk that had been full never got its limits back.
 - [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
+- [skip-hides-fresh](bug-skip-hides-fresh.md): After `skip`, `Resumed` hides that the state was lost.
 - [slow-asp-is-left-behind](bug-slow-asp-is-left-behind.md): An ASP that was behind was missing at the new STP.
 - [slow-backend-outlives-its-copies](bug-slow-backend-outlives-its-copies.md): A slow backend's death lost what its kernel had acknowledged.
 - [slow-kill-is-never-counted](bug-slow-kill-is-never-counted.md): A message that killed seconds after its delivery was never set aside.
@@ -735,6 +734,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [together-splits](bug-together-splits.md): Peers that had to be on one backend were split over two.
 - [too-many-named-commits](bug-too-many-named-commits.md): A filling WAL's commits were forgotten beyond 300,000 ranges.
 - [torn-batch-passes-for-a-flipped-length](bug-torn-batch-passes-for-a-flipped-length.md): A torn batch passed for one with a flipped length.
+- [trace-keeps-the-folder](bug-trace-keeps-the-folder.md): A replaced machine cannot be cleaned for another pair.
 - [trials-move-an-address-too-often](bug-trials-move-an-address-too-often.md): The new trials moved an address too often.
 - [true-duna-is-dropped](bug-true-duna-is-dropped.md): A true DUNA was dropped while a backend was left.
 - [twin-drains-what-is-spooled](bug-twin-drains-what-is-spooled.md): A twin drained its library while the other twin read the same messages from the spool.

@@ -20,6 +20,6 @@ Found by the outside test of `hitless exec` (exec-5).
 
 **Cost.** A successor keeps a hash of its last 131,072 to 262,144 requests, and looks for the top Via of each SIP message. A response with no known link costs a pass over the associations.
 
-**What is left.** Two clients on one address whose Vias have neither their source ports nor `rport` cannot be told apart. Their responses are set aside. If one of them has left, its response goes to the other, which is the address that its Via names.
+**What is left.** Two clients on one address whose Vias have neither their source ports nor `rport` cannot be told apart. Their responses are set aside. If one of them has left, its response goes to the other, which is the address that its Via names. `SipLinksTest.KnownBugOnlyLinkOfAnAddress*` shows that. A fix needs the predecessor to pass on the links of the requests that it sets aside.
 
 **Tests.** `test_the_response_to_a_predecessors_forward_reaches_its_own_client`, `test_one_that_comes_by_udp_reaches_its_client_or_is_listed`, and `SipLinksTest`.

@@ -66,6 +66,13 @@ TEST_F(SipLinksTest, ResponseForAClientThatHasGoneReachesNoOther) {
   EXPECT_EQ(LinkOfResponse("10.0.0.1:6004;branch=z2", kFirst), kNowhere);
 }
 
+// Fails with: gets the response of a client that has left
+TEST_F(SipLinksTest, KnownBugOnlyLinkOfAnAddressIsNotTakenForThatOfAClientThatHasLeft) {
+  links_.erase(kNeighbour);
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kNowhere)
+      << "A neighbour gets the response of a client that has left.";
+}
+
 TEST_F(SipLinksTest, ResponseToAnOwnRequestStaysWhereItIsWritten) {
   sip_.OnGiven(kFirst, RequestWith("192.168.0.1;branch=z1"));
   sip_.OnGiven(kGone, RequestWith("10.0.0.1;branch=z2"));

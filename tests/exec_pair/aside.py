@@ -43,6 +43,13 @@ class Aside:
         command = [BIN / "hitless", "status", "--json", "--config", self._options[-1]]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S).stdout
 
+    def has_consumed_the_end_of(self, port, peer_port):
+        listed = json.loads(hitless("associations", "--json", "--config", self._options[-1]))
+        if any((each["local_port"], each["peer_port"]) == (port, peer_port) for each in listed):
+            return False
+        applications = json.loads(self.status())["applications"]
+        return next(each["uncommitted"] for each in applications if each["name"] == self.application) == 0
+
     def on_file(self):
         return hitless("exec", "aside", "--aside", self.file)
 

@@ -71,16 +71,20 @@ def test_one_that_comes_by_udp_reaches_its_client_or_is_listed(run, peer, port, 
             peer.send(clients[client_port], last)
             forwards.append(server.recv(4000))
         peer.client.shutdown(clients.pop(20000))
-        eventually(lambda: peer.of(hitless.Down))
+        eventually(lambda: aside.has_consumed_the_end_of(port, 20000))  # Or the successor numbers that link too.
         first.crash()
         run(script, "--finished-by", "answer")
         peer.send(clients[20003], last)
         server.recv(4000)
         for each in forwards:
             server.sendto(b"SIP/2.0 200 OK" + each[each.index(b"\r\n") :], ("127.0.0.1", port))
-    if via_has_port:
-        peer.await_messages(len(clients))
-    else:
-        eventually(lambda: {20001, 20002} <= set(calls_in(each for each in aside.payloads() if each[:3] == b"SIP")))
+
+    def listed():
+        return sorted(calls_in(each for each in aside.payloads() if each.startswith(b"SIP")))
+
+    # The successor has no link of the last client's number, and so writes to the address in that Via.
+    delivered, unsent = (list(clients), [20000]) if via_has_port else ([], [20000, 20001, 20002])
+    eventually(lambda: len(peer.got()) >= len(delivered) and len(listed()) >= len(unsent))
+    assert listed() == unsent
     for client_port, link in clients.items():
-        assert calls_in(peer.got(link)) in ([[client_port]] if via_has_port else [[], [client_port]])
+        assert calls_in(peer.got(link)) == [client_port] * (client_port in delivered)

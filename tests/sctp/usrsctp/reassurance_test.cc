@@ -140,6 +140,49 @@ TEST_F(ForgottenHole, QuietPeerWithATimeoutOfASecondFillsItInTime) {
 // Fails with: still waits behind the hole
 TEST_F(ForgottenHole, KnownBugPeerFillsItInTimeThoughAnAddressIsDead) { ExpectFilledInTime(50ms); }
 
+// journal/bug-usrsctp-stays-in-fast-recovery.md
+class OvertakenPacket : public RealUsrsctp {
+ protected:
+  // So many packets overtake the first of one flight, as they do when its way is through the standby.
+  void ExpectFullRateAfter(size_t overtakers) {
+    peer_.SetTimeout(1s);
+    Run(100ms);
+    for (int round = 0; round < 20; ++round) PlayRound(0);
+    PlayRound(overtakers);
+    for (int round = 0; round < 50; ++round) PlayRound(0);
+    EXPECT_GE(PlayRound(0), kMessagesInARound) << "The peer's congestion window has stopped growing.";
+  }
+
+ private:
+  static constexpr size_t kMessagesInARound = 60;
+
+  // Returns how many messages that round trip has brought.
+  size_t PlayRound(size_t overtakers) {
+    const size_t before = received();
+    for (size_t count = 0; count < kMessagesInARound; ++count) peer_.Send(250);
+    std::deque<Bytes> flight = std::exchange(peer_.sent, {});
+    for (size_t place = 0; place < overtakers; ++place) std::swap(flight.at(place), flight.at(place + 1));
+    for (const Bytes& packet : flight) {
+      gateway.Receive({dialled, Ip("198.51.100.1"), 9899, Transport::kUdp}, packet);
+      gateway.Flush();
+    }
+    RealPeer::PassTime(kStep);
+    gateway.Advance(kStep);
+    gateway.Flush();
+    for (const SentPacket& packet : std::exchange(gateway.sent, {})) peer_.Receive(packet.bytes);
+    return received() - before;
+  }
+
+  RealPeer& peer_ = AddPeer();
+};
+
+TEST_F(OvertakenPacket, CostsNoWindowWithoutAFastRetransmit) { ExpectFullRateAfter(/*overtakers=*/1); }
+
+// Fails with: has stopped growing
+TEST_F(OvertakenPacket, KnownBugPeerRegainsItsWindowAfterANeedlessFastRetransmit) {
+  ExpectFullRateAfter(/*overtakers=*/4);
+}
+
 // journal/bug-closes-that-meet-a-dead-path.md
 // Fails with: has given up its close
 TEST_F(RealUsrsctp, KnownBugCloseOutlastsABurstOrAChokedLink) {

@@ -41,6 +41,20 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [leads-after-3.1.0](leads-after-3.1.0.md): What the fixes of 3.1.0 left undone.
 - [outside-tests-of-3.0.0](outside-tests-of-3.0.0.md): The outside tests of 3.0.0, and of its mends.
 - [cost-of-3.1.0](cost-of-3.1.0.md): What the bug fixes of 3.1.0 cost.
+- [changed-tests-at-the-peak](changed-tests-at-the-peak.md): The tests that changed during the work on the peak.
+- [cheaper-packets](cheaper-packets.md): Small savings in the kernel's path.
+- [commit-at-the-peak](commit-at-the-peak.md): What a commit consists of, and what is left in it.
+- [early-stock](early-stock.md): The WAL's files are made as the associations open.
+- [lines-and-instructions](lines-and-instructions.md): Fewer lines and instructions for each message.
+- [old-deliveries](old-deliveries.md): The deliveries of a worker that lags.
+- [open-bugs-weighed](open-bugs-weighed.md): Open bugs whose fixes were weighed, and not built.
+- [proxy-inside-the-gate](proxy-inside-the-gate.md): The proxy inside the gate.
+- [rounds-at-the-peak](rounds-at-the-peak.md): The threads at the peak, and with stolen cores.
+- [sends-wait-for-sacks](sends-wait-for-sacks.md): A node that falls behind sends fewer packets.
+- [standby-sends-sacks](standby-sends-sacks.md): The standby sends the routine SACKs.
+- [takeover-and-rejoin-with-a-reserve](takeover-and-rejoin-with-a-reserve.md): A takeover and a rejoin with a reserve.
+- [turns-have-a-price](turns-have-a-price.md): The simulator prices each turn.
+- [writer-in-real-time](writer-in-real-time.md): The WAL's writer runs in real time.
 
 ## The designs of 3.0.0
 
@@ -256,6 +270,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-erlang-never-rests](bug-exec-erlang-never-rests.md): An Erlang program never rests.
 - [exec-full-peer-stops-receipts](bug-exec-full-peer-stops-receipts.md): One peer that does not read stops all receipts of `rest`.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
+- [usrsctp-stays-in-fast-recovery](bug-usrsctp-stays-in-fast-recovery.md): A busy usrsctp peer's congestion window stops growing.
 
 ### Partly mended
 
@@ -286,6 +301,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [frozen-adopter-keeps-the-route](bug-frozen-adopter-keeps-the-route.md): A frozen machine kept the route to its successor's own address.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [hiccup-collapses-the-peak](bug-hiccup-collapses-the-peak.md): A short shortage of processor time cost many times its size.
 - [inherited-backlog-is-not-timed](bug-inherited-backlog-is-not-timed.md): Each loss in an inherited backlog cost a whole timeout.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
 - [last-copies-die-with-the-process](bug-last-copies-die-with-the-process.md): What a library held back for the seal died with its process.
@@ -298,6 +314,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.
 - [machines-differ-yet-protected](bug-machines-differ-yet-protected.md): Machines that differed stayed "protected".
+- [mailbox-fails-mid-upgrade](bug-mailbox-fails-mid-upgrade.md): Half-way through an upgrade, `hitless mailbox` on the standby failed without saying why.
 - [missed-key-makes-a-second-primary](bug-missed-key-makes-a-second-primary.md): A machine that had missed a change of the key deposed the primary.
 - [namesake-takes-the-record](bug-namesake-takes-the-record.md): A second pair of the same name took a live pair's record.
 - [nat-passes-only-heartbeats](bug-nat-passes-only-heartbeats.md): A NAT's rejection of the second path ended associations.
@@ -369,6 +386,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [blocks-through-upgrades](bug-blocks-through-upgrades.md): An upgrade from 1.0.0 revived a lifted block, or lost a stored one.
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [brief-outage-closes-peers](bug-brief-outage-closes-peers.md): A backend that was cut off for 5.5 s rejected its peers' replays.
+- [burst-costs-a-starved-standby](bug-burst-costs-a-starved-standby.md): A burst cost a standby that was short of cores, though it carried five times the rated load.
 - [busy-machine-never-hands-in](bug-busy-machine-never-hands-in.md): A spool waited for a healthy machine that served another pair.
 - [busy-primary-sends-by-its-cut-port](bug-busy-primary-sends-by-its-cut-port.md): A busy primary sent through its own cut port.
 - [certificate-takes-a-pool](bug-certificate-takes-a-pool.md): A certificate that bore a pool's name was admitted to its mailbox.
@@ -394,6 +412,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
 - [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): The simulator missed that damage had destroyed a message's last copy.
 - [damaged-wal-is-deleted](bug-damaged-wal-is-deleted.md): A WAL that could not be read to its end was deleted.
+- [data-goes-by-a-mate-that-misses-its-peer](bug-data-goes-by-a-mate-that-misses-its-peer.md): DATA went by a mate that missed its peer, and the association ended.
 - [dead-workers-keep-successors-out](bug-dead-workers-keep-successors-out.md): The connections of a vanished machine kept its successor's out.
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
 - [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
@@ -423,6 +442,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-cancelled-invite](bug-exec-cancelled-invite.md): A successor was given an INVITE that had been cancelled.
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
+- [exec-credit-is-granted-twice](bug-exec-credit-is-granted-twice.md): A program that outran its sidecar exceeded the reserve, and its death aborted a slow peer.
 - [exec-daemon-outlived](bug-exec-daemon-outlived.md): `hitless exec` missed a daemon's failure.
 - [exec-dead-helper](bug-exec-dead-helper.md): The death of a worker that never used a socket went unnoticed.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
@@ -496,6 +516,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-writes-that-meet-an-abort](bug-exec-writes-that-meet-an-abort.md): Under `hitless exec`, writes that met the peer's ABORT did not come back.
 - [expired-authority-masks-a-reload](bug-expired-authority-masks-a-reload.md): An expired authority let `reload` take any invalid certificate.
 - [expired-authority-unseen](bug-expired-authority-unseen.md): One valid authority hid another's expiry.
+- [export-forgets-a-machine-that-was-given-up](bug-export-forgets-a-machine-that-was-given-up.md): An export passed for whole without another machine's retained reads.
 - [export-is-not-synced](bug-export-is-not-synced.md): A power cut after `spool export` and `spool remove` lost the messages.
 - [export-omits-what-waits-for-the-list](bug-export-omits-what-waits-for-the-list.md): An export said `whole` while thousands of messages waited for the list.
 - [export-repeats-what-was-handled](bug-export-repeats-what-was-handled.md): `spool export` gave, with no flag, what the application had handled.
@@ -635,6 +656,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [removal-becomes-damage](bug-removal-becomes-damage.md): A removed spool came back as damage.
 - [removal-is-never-vouched-for](bug-removal-is-never-vouched-for.md): One failed removal kept every later one from being confirmed.
 - [removed-application-keeps-its-port](bug-removed-application-keeps-its-port.md): A removed application kept its port, and a removed pool its mailbox.
+- [removed-file-is-left-unnoticed](bug-removed-file-is-left-unnoticed.md): The WAL leaves a removed file without noticing.
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
 - [removed-spool-returns](bug-removed-spool-returns.md): `spool remove` was forgotten while the spool waited for a machine.
 - [removed-wal-goes-unseen](bug-removed-wal-goes-unseen.md): Files of the WAL could go missing unseen.
@@ -702,6 +724,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-repeats-other-workers](bug-spool-repeats-other-workers.md): A spool repeated what other living workers had done.
 - [spool-waits-for-a-machine-that-has-answered](bug-spool-waits-for-a-machine-that-has-answered.md): A spool waited for a machine that had handed in, or had changed its address.
 - [spool-whose-write-hangs](bug-spool-whose-write-hangs.md): A spool whose write hung was shown nowhere, and `drain` consented to its loss.
+- [spool-with-a-table-looks-empty](bug-spool-with-a-table-looks-empty.md): A pool's spool with only open requests looked empty.
 - [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
 - [spooled-reads-are-shuffled](bug-spooled-reads-are-shuffled.md): A spool of retained reads was shuffled.
 - [spools-exported-newest-first](bug-spools-exported-newest-first.md): The spools of a damaged WAL were exported newest first, and with no sign of the loss.
@@ -730,6 +753,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [table-copy-diverges](bug-table-copy-diverges.md): A worker's copy of the table stayed wrong, or lost a write as the lineage ended.
 - [table-refused-as-too-old](bug-table-refused-as-too-old.md): Two gateways of version 2 refused the table as too old.
 - [test-sends-before-the-route-is-there](bug-test-sends-before-the-route-is-there.md): A test of the kernel's part could send to an IPv6 address that had no route yet.
+- [timeouts-stop-the-loop](bug-timeouts-stop-the-loop.md): Associations that timed out together stopped the loop.
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
 - [together-splits](bug-together-splits.md): Peers that had to be on one backend were split over two.
 - [too-many-named-commits](bug-too-many-named-commits.md): A filling WAL's commits were forgotten beyond 300,000 ranges.

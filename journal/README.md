@@ -54,6 +54,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [standby-sends-sacks](standby-sends-sacks.md): The standby sends the routine SACKs.
 - [takeover-and-rejoin-with-a-reserve](takeover-and-rejoin-with-a-reserve.md): A takeover and a rejoin with a reserve.
 - [turns-have-a-price](turns-have-a-price.md): The simulator prices each turn.
+- [workloads-at-full-scale](workloads-at-full-scale.md): Every workload at its full scale, and two rolls.
 - [writer-in-real-time](writer-in-real-time.md): The WAL's writer runs in real time.
 
 ## The designs of 3.0.0
@@ -267,6 +268,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalls the peers.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
+- [exec-credit-is-granted-twice](bug-exec-credit-is-granted-twice.md): A program that outran its sidecar exceeded the reserve, and its death aborted a slow peer.
 - [exec-erlang-never-rests](bug-exec-erlang-never-rests.md): An Erlang program never rests.
 - [exec-full-peer-stops-receipts](bug-exec-full-peer-stops-receipts.md): One peer that does not read stops all receipts of `rest`.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
@@ -442,7 +444,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-cancelled-invite](bug-exec-cancelled-invite.md): A successor was given an INVITE that had been cancelled.
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
-- [exec-credit-is-granted-twice](bug-exec-credit-is-granted-twice.md): A program that outran its sidecar exceeded the reserve, and its death aborted a slow peer.
 - [exec-daemon-outlived](bug-exec-daemon-outlived.md): `hitless exec` missed a daemon's failure.
 - [exec-dead-helper](bug-exec-dead-helper.md): The death of a worker that never used a socket went unnoticed.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.

@@ -154,11 +154,10 @@ void Outflow::OnWrite(Socket& socket, Association& association, Write write) {
   const int flags = write.info.sinfo_flags;
   Dues& dues = association.dues;
   if (context_.commons.SlotOf(association.id).credit < kCredit / 2 &&
-      !(context_.uplink && context_.uplink->is_reserve_spent()) && !GiveBack(association) &&
+      !(context_.uplink && context_.uplink->is_reserve_spent()) && !Grant(association) &&
       dues.charge >= 2 * MostUncommitted(association)) {
     Congest(socket, association);  // The program has written without credit.
   }
-  dues.collected = std::min(dues.collected + CreditFor(write.payload.size()), kCredit);
   if (write.info.sinfo_timetolive != 0 || (flags & SCTP_PR_SCTP_MASK) != 0) {
     context_.complaints.Add("A message's lifetime is not honoured: every message is reliable.");
   }
@@ -281,16 +280,6 @@ bool Outflow::Grant(Association& association) {
   if (!has_room && !(is_in_replay && association.dues.writes.empty())) return false;
   const bool is_last = !has_room || (context_.uplink && context_.uplink->is_reserve_spent() && !association.cut_off);
   context_.commons.SlotOf(association.id).credit = is_last ? 1 : CreditWithin(ReserveOf(association));
-  association.dues.collected = 0;
-  return true;
-}
-
-// More writes may be on their way, and count against the same credit. So only that of the collected ones comes back.
-bool Outflow::GiveBack(Association& association) {
-  if (!HasRoom(association)) return false;
-  std::atomic<int32_t>& credit = context_.commons.SlotOf(association.id).credit;
-  const int32_t spent = std::max(CreditWithin(ReserveOf(association)) - credit, 0);
-  credit += std::min(std::exchange(association.dues.collected, 0), spent);
   return true;
 }
 

@@ -16,7 +16,6 @@ class Outflow {
   bool MaySleepUntil(Instant due);
   void Drain(Socket& socket);  // of its writes, and then of its reads
   void Route(Socket& socket, Write write);
-  bool GiveBack(Association& association);  // Returns whether it has room.
   void SetResponseAside(const Socket& socket, const Endpoint& client, const Write& write);
   void OnWrite(Socket& socket, Association& association, Write write);
   // A message of the sidecar's own. Returns whether the association takes it.

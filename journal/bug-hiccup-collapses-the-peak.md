@@ -12,8 +12,10 @@ Found by the outside test of the peak (peak-1, and K78). Status: **partly mended
 
 **Fix.** A node that falls behind delays small sends, so that they leave with SACKs. Requests yield before the peers time out. One fork takes a long round's packets, and the node's own long rounds no longer count against the link.
 
-**What is left.** On an EPYC at 600,000/s the longest wait over IP was 3.2 to 6.0 s. It is now 2.0 to 3.4 s, and 1.4 to 2.4 s over UDP. No message that falls due 3 s after the shortage is late any more.
+**What is left.** On an EPYC at 600,000/s the longest wait over IP was 3.2 to 6.0 s. It is now 2.0 to 3.4 s, and 1.4 to 2.4 s over UDP. In those runs no message was late that fell due 3 s after the shortage.
 But the test allows 1.2 s, so **all ten runs there still fail**. A faster Xeon failed at 750,000/s. It now passes there, and in one run of three at 950,000.
+
+[The last comparison](../docs/performance.md) shows less. Over IP a88c4fc7 waited 2.4 to 3.2 s, and b9fee56c 2.3 to 3.0, which is **no gain in the longest wait**. In two of those four runs messages were late again 3 s after the shortage. Over UDP one run of four passed.
 
 **Attempts that failed** are in [that entry](sends-wait-for-sacks.md#what-lost).
 

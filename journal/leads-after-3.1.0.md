@@ -9,11 +9,25 @@ The open bugs are in [the known issues](../docs/known-issues.md), and the tester
 | 20,000 seeds of the proxy | 2,100 on the last code or near it, and 7,000 before. The 200 of `make test` miss the mutant of proxy-1. |
 | 1,000 successions under `hitless exec` | 750, with loss but no delay. Behind the proxy, 1,000. |
 | 300 fresh storms with spools and spares | five random runs, and 100 to 200 seeds of each class |
-| a simulator that charges work by the item | not built. `LongQueues.*` is the only guard. |
 | random listeners, NATs and firewalls | not written |
 | the outside rig under `rest` and `answer` | only a scenario without a contract |
 
 The second round of fixes, those of the finds `pools`, `programs`, `spools`, `engine` and `verdicts`, has had no new tester.
+
+## Leads from the work on the peak
+
+No tester has tried the changes for speed, nor the fixes that were made beside them. [A second reader](changed-tests-at-the-peak.md) has read them.
+
+**Associations that ended, untraced.** Five ended at 600,000 messages/s in a run from which the host stole 121 s. With 20,000 associations on half a core, [202 ended in one run](sends-wait-for-sacks.md#crowds-on-slow-cores), against 5 and 0 before.
+`multihomed --seed 4902` with 40 churners, a dead path and a switchover stalled for 10.1 s.
+
+**By reading.** While our answers are late, a duplicate does not put the standby's port in doubt, so routine SACKs can go on leaving by a dead one. A switchover between rounds drops the packets that the shards have left to the loop.
+A standby of 18691029 does not know the fact `Finished`, so only 3.0.0 and this version may be mixed. A standby applies all that has reached it in one turn.
+
+**Not run on this code.** limits-3 at twice its size, limits-4, limits-5, and the full-size case with fragments, closes, restarts or vanishing peers.
+
+**For speed.** The standby can send quiet associations' DATA too (34147463). It won on a saturated primary, and lacks the runs that would show it safe. After a rejoin the standby's loop forks 1,000 times a second, and is often the limit.
+A repeat could go without a SACK while one is on its way. The link's bare acknowledgements take about 0.25 µs a message at the rated load.
 
 ## Leads
 
@@ -27,6 +41,6 @@ The second round of fixes, those of the finds `pools`, `programs`, `spools`, `en
 
 **Spools and disks.** A restored record's roll is still discarded. `spool remove` of a renamed `.damaged` file is never seen by a gateway without spools. The sweep of unreadable sectors left out the file system's metadata, retained reads and cursors.
 
-**The limits.** At 144 MB/s on disks of 200 MB/s and 1 GiB, the primary's WAL begins anew every few seconds. Mass timeouts are paced only by the turn. Once, on a host with a load near 100, a machine with 25 GB of WAL had not started after 50 s. `ParkedProbe` might also keep a Linux peer alive while `receive_memory` is full. For the peak, look first at `FairOrder`, which visits each delivery once over 4,096 wait, and at the signs of life.
+**The limits.** At 144 MB/s on disks of 200 MB/s and 1 GiB, the primary's WAL begins anew every few seconds. Once, on a host with a load near 100, a machine with 25 GB of WAL had not started after 50 s.
 
 **The verdict.** A half-upgraded pair with a floating and a multihomed listener once stayed partly protected for 7 s. Trials after a fault share no budget of moves. Light loss on a floating address's port is unseen. Two dials that differ only in their local port share their evidence.

@@ -2,7 +2,7 @@
 
 The main job is `ten-pairs`: 20,000 associations and 600,000 messages/s in all, on six cores a machine, through a power cut and the rejoin.
 Before the redesign the loop was full while a quarter of the cores idled, and at the full load the pair collapsed. Now the load is carried over UDP and IP, and the cores are busy, half with our code and half with the kernel's packets.
-`ten-pairs` passes ten seeds of ten over UDP, and seven of ten over IP, where the reserve is a tenth.
+In 3.0.0 the reserve over IP was a tenth. [In 3.1.0](#with-a-reserve) it is about a quarter, which bears the cards and 750,000 messages/s in some runs, but not a hiccup.
 
     tools/speed.py --table --seed N ten=300,cut ten=600,cut ten=600,cut,cards,ip
 
@@ -168,3 +168,50 @@ The host kept the cores waiting for 11 s in the last four runs at 55 ms, and for
 | The capture has 16 rings, merged by time, in place of one. | Its lock had taken 6% of the *gateway's* cores at 400,000/s on that Xeon, and the rig's share of them fell from 19 to 11%. |
 
 Without `cards` the gateway pays for the switch and the peers' stacks, and receives for nothing. With them it pays for its own receiving, and for polling four queues 8,000 times a second. Neither is a real card, so both are reported.
+
+## With a reserve
+
+These are `--table ten=600,cut,ip` on an idle Xeon, with the seeds 7501 to 7503, in turn. Times are in ms. Rows without three figures are medians. [The EPYC's figures](../docs/performance.md) are worse, and are those that count.
+
+| | a88c4fc7 | 489069a6 |
+| --- | --- | --- |
+| **longest wait,** against a limit of about 150 | 344, 327, 333 | 296, 312, 347 |
+| opening: half, nine in ten, last | 276, 426, 462 | 193, 308, 342 |
+| steady load, inbound: median, p99 | 6.6, 31 | 7.4, 13 |
+| steady load, outbound | 12, 38 | 13, 20 |
+| what fell due in the cut's first 10 ms is served: half, nine in ten, last | 116, 148, 311 | 75, 141, 308 |
+| no message is 50 ms late any more: half, nine in ten, last | 140, 201, 345 | 115, 149, 323 |
+| associations that were ever so late | 13,583 | 6,958 |
+| during the rejoin, inbound: median, p99 | 7.3, 34 | 9.9, 18 |
+| computing, with TLS | 33% | 35% |
+| sending and receiving | 18% | 14% |
+| the switch's and the peers' work | 16% | 12% |
+| disk | 3% | 2% |
+| idle | 28% | 34% |
+| the standby's cores idle | 72 and 74% in the first two | 62 and 66% |
+| **µs of the primary's cores for a message,** against a limit of 4.3 | 8.4, 7.1, 7.3 | 7.2, 6.5, 6.8 |
+
+**Who was last.** Of the last hundredth, all waited for inbound messages, and at most one was among the hundred busiest. They wait for their peers' timers.
+
+| change | by itself |
+| --- | --- |
+| [The standby sends the routine SACKs](standby-sends-sacks.md) | 27% fewer packets from the primary. On the EPYC, 750,000/s through a cut went from 7,201 to 1,603 ms. |
+| [The WAL's files are made early](early-stock.md), and [it is written in real time](writer-in-real-time.md) | The p99 went from 84 to about 57, and then to 35 and 41. |
+| [Sends wait for SACKs](sends-wait-for-sacks.md) | The goodput in a hiccup at 750,000/s on the Xeon went from 490,000 to 720,000. |
+| [Old deliveries by the page](old-deliveries.md) | A third of each loop in an overload. |
+| [Fewer lines and instructions](lines-and-instructions.md) | A tenth of the computing, and nothing of the total. |
+| [Fewer turns and longer rounds](rated-rounds.md) | 17.4 to 14.7 µs at the rated load, for 1.7 ms of its p99. |
+| [The successor inherits the pace](takeover-and-rejoin-with-a-reserve.md) | 577 to 250 associations wait over 200 ms, at 900,000/s. |
+| [The proxy inside the gate](proxy-inside-the-gate.md) | Its p99 went from 16 to 9.5 ms on the Xeon. |
+| [No move into huge pages](huge-pages.md), which mends a stall | It costs about 2%. |
+
+Most of those are single runs beside compilers.
+
+### What stands in the way of 3.1.0
+
+1. **The hiccup.** It leaves the EPYC 4.2 cores, and the load takes 4.6. A SACK's delay, the commit and the sending then add up to over the peers' 100 ms. [Their repeats each draw a SACK](sends-wait-for-sacks.md), and a busy peer that times out twice needs seconds. On the Xeon, which keeps enough, `hiccup.py` waited 83 ms against 324.
+2. **The kernel's price for a packet.** It is about 5 of the EPYC's 9 µs before this work. [A send](cheaper-packets.md) takes 1.25 µs in a bare loop and 2.8 in the pair, and a survivor must send all of its 0.57 packets a message.
+3. **Computing** takes 2.7 µs against a limit of 1.2, and [its profile is flat](lines-and-instructions.md).
+4. **The peers' timers** keep a cut at 230 ms or more, and usrsctp's at 300 to 480.
+5. **A round** costs the same whatever it carries, so at the rated load 15 µs and a p99 of 5 ms still exclude each other.
+6. **A host that steals.** Every run that lost over 40 s to it failed, in either version.

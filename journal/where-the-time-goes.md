@@ -210,7 +210,7 @@ Most of those are single runs beside compilers.
 ### What stands in the way of 3.1.0
 
 1. **The hiccup.** It leaves the EPYC 4.2 cores, and the load takes 4.6. A SACK's delay, the commit and the sending then add up to over the peers' 100 ms. [Their repeats each draw a SACK](sends-wait-for-sacks.md), and a busy peer that times out twice needs seconds. On the Xeon, which keeps enough, `hiccup.py` waited 83 ms against 324.
-2. **The kernel's price for a packet.** It is about 5 of the EPYC's 9 µs before this work. [A send](cheaper-packets.md) takes 1.25 µs in a bare loop and 2.8 in the pair, and a survivor must send all of its 0.57 packets a message.
+2. **The kernel's price for a packet.** It was about 5 of the EPYC's 9 µs. [A send](cheaper-packets.md) takes 1.25 µs in a bare loop and 2.8 in the pair, and a survivor must send all of its 0.57 packets a message.
 3. **Computing** takes 2.7 µs against a limit of 1.2, and [its profile is flat](lines-and-instructions.md).
 4. **The peers' timers** keep a cut at 230 ms or more, and usrsctp's at 300 to 480.
 5. **A round** costs the same whatever it carries, so at the rated load 15 µs and a p99 of 5 ms still exclude each other.

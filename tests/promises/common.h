@@ -70,6 +70,7 @@ enum EventFlag : uint8_t {
   kInboundMayBeMissing = 8,
   kSendsMayBeMissing = 16,
   kFresh = 32,
+  kNeedsNoCommit = 32,  // of a kSendFailed, whose sequence was zero
   kExact = 64,
   kFromSpool = 128
 };

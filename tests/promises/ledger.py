@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A second judge of a run's records: ledger.py FOLDER plain|twin|worker
+"""A second judge of a run's records: ledger.py FOLDER plain|twin|worker [--findings]
 
 It shares no code with check.cc, knows no faults, and excuses nothing. It accounts for every message and every send.
 
@@ -9,6 +9,7 @@ A commit *stands* if it was accepted, if anybody was shown its checkpoint, or if
 
 import collections
 import dataclasses
+import itertools
 import json
 import os
 import struct
@@ -18,7 +19,7 @@ import sys
 Record = collections.namedtuple("Record", "time id aux conn len hash stream flags type name")
 LAYOUT = struct.Struct("3Q3IH2BQ")
 SEND, RECEIVE, DIAL, UP, DOWN, FAILED, ACCEPTED, RESUMED, DEPOSED, LOST, COMMIT, REFUSED = range(1, 13)
-DATA, ACK, GAP, OTHER, INHERITED, SPOOLED = range(13, 19)
+DATA, ACK, GAP, OTHER, INHERITED, SPOOLED, SPOOL_END, DIAL_FAILED = range(13, 21)
 RELEASED, EXITED = 25, 26
 SEEN, NEVER_SENT, EXACT, FROM_SPOOL = 1, 4, 64, 128
 LAST, FIRST, FROM_GATEWAY = 1, 2, 64
@@ -28,7 +29,7 @@ UNORDERED, CHURN_PORTS = 0x8000, 30000
 def read(path):
     with open(path, "rb") as file:
         count = LAYOUT.unpack(file.read(LAYOUT.size).ljust(LAYOUT.size, b"\0"))[1]
-        return list(map(Record._make, LAYOUT.iter_unpack(file.read(count * LAYOUT.size))))
+        return map(Record._make, LAYOUT.iter_unpack(file.read(count * LAYOUT.size)))
 
 
 class Flow:
@@ -132,13 +133,13 @@ class Ledger:
         (_, self.out_on_wire), (self.in_sacked, self.out_sacked) = wire(f"{folder}/wire.rec")
         self.sent_in, self.got_out, self.down_at_peer = {}, collections.defaultdict(list), set()
         self.reads, self.sends, self.notices = collections.defaultdict(list), {}, collections.defaultdict(list)
-        self.open_dials, self.down_at_application = {}, {}
+        self.open_dials, self.open_connects, self.down_at_application = {}, [], {}
         self.tenures, self.checkpoints = {}, []  # A checkpoint is the record that shows it, and who was shown.
         for name in sorted(os.listdir(folder)):
             if name.endswith(".rec") and name.startswith("peer"):
                 self.enter_peer(read(f"{folder}/{name}"))
             elif name.endswith(".rec") and name != "wire.rec":
-                self.enter_application(name, read(f"{folder}/{name}"))
+                self.enter_application(name, list(read(f"{folder}/{name}")))
 
     def find(self, what, record, text=""):
         self.found[what].append((record.time / 1e9, f"conn={record.conn} id={record.id:x} {text}"))
@@ -158,6 +159,8 @@ class Ledger:
 
     def enter_application(self, process, records):
         tenure, uncommitted, unreleased = None, [], []
+        answered = {r.conn for r in records if r.type in (UP, DIAL_FAILED)}
+        self.open_connects += [(process, r) for r in records if r.type == DIAL and r.conn not in answered]
         for r, following in zip(in_order(records), [*records[1:], None]):
             if tenure and r.type in (UP, INHERITED, DOWN) and 0 < r.conn & 0xFFFF < CHURN_PORTS:
                 tenure.stamps = r.type != DOWN and tenure.stamps is not False
@@ -208,21 +211,25 @@ class Ledger:
         self.judge_outbound()
         for dial in self.open_dials.values():
             self.find("open_dial", dial)
+        for process, connect in self.open_connects:  # Only the last owner is known to have lived for its answer.
+            if process == self.tenures[max(self.tenures)].process:
+                self.find("open_connect", connect)
         for conn in self.down_at_application.keys() - self.down_at_peer - self.open_dials.keys():
             self.find("open_at_the_peer", self.down_at_application[conn])
 
     def judge_lost_checkpoints(self):
         """Each accepted checkpoint must reach somebody, live or in a spool, unless its process has kept it."""
         tenures = self.tenures.values()
-        last = max(tenures, key=lambda t: t.accepted_at, default=None)
+        last = max((t for t in tenures if t.accepted), key=lambda t: t.number, default=None)
         for t in tenures:
             if t.shown >= t.accepted or t.end == "lost":
                 continue
+            acceptance = t.resumed._replace(time=t.accepted_at)
             if self.mode == "twin" and t is not last:
-                self.find("checkpoint_never_shown", t.resumed, t)
+                self.find("checkpoint_never_shown", acceptance, t)
             has_ended = any(u.lineage not in (None, t.lineage) and u.number > t.number for u in tenures)
             if self.mode == "worker" and t.stamps and t.lineage and has_ended:
-                self.find("worker_checkpoint_never_shown", t.resumed, t)
+                self.find("worker_checkpoint_never_shown", acceptance, t)
 
     def credit_sends_on_the_wire(self):
         for id in self.sends.keys() & self.out_on_wire:
@@ -355,7 +362,20 @@ def account(folder, mode):
     return dict(counts=+ledger.counts, longest_wait=round(ledger.longest_wait, 1), found=found)
 
 
-if __name__ == "__main__":
+def print_findings(folder, mode):
+    """In the form of check.cc, for run.py. What is merely still open at the end is left to that."""
+    ledger = Ledger(folder, mode)
+    ledger.judge()
+    for what, cases in ledger.found.items():
+        for _, tenth in itertools.groupby(sorted(cases), key=lambda case: int(10 * case[0])):
+            (time, text), *others = tenth
+            if not what.startswith("open_"):
+                print("finding", f"{what}_by_ledger", 1 + len(others), f"{time:.6f}", text.removeprefix("conn="))
+
+
+if __name__ == "__main__" and "--findings" in sys.argv:
+    print_findings(*sys.argv[1:3])
+elif __name__ == "__main__":
     result = account(*sys.argv[1:3])
     print(json.dumps(result, indent=1))
     sys.exit(bool(result["found"]))

@@ -31,6 +31,7 @@ MISSING = {
     "out_accepted_vanished",
     "open_in_unsacked",
     "open_dial",
+    "open_connect",
     "open_at_the_peer",
     "checkpoint_never_shown",
 }
@@ -77,6 +78,7 @@ def draw(args, rng):
             etcd=rng.random() < 0.25,
         )
         fields["spare"] = flavour == "spare" and fields["application"] != "twins"
+        fields["connects"] = choice([0, 3]) if fields["application"] == "plain" else 0
     fields |= {key: eval(value, vars(common)) for key, value in (each.split("=", 1) for each in args.set)}
     return common.Scenario([], **fields), flavour
 
@@ -126,6 +128,7 @@ def play(args):
         json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status, settled=settled), file)
     if not settled:
         rig.sh("ls -lR disk-?/state > disks.txt")
+    run.write_parked_sends(site)
     site.kill(sorted(site.procs, key=lambda name: name != "wire"))
     run.write_exact_spools(site)
 
@@ -175,7 +178,7 @@ def run_one(args, seed):
     for entry in os.scandir(folder):
         if entry.is_dir():
             shutil.rmtree(entry)
-        elif not verdict["failed"] and not args.script and entry.name.endswith((".rec", "watched.json")):
+        elif not (verdict["failed"] or args.script or args.keep) and entry.name.endswith((".rec", "watched.json")):
             os.remove(entry)
     return not verdict["failed"]
 
@@ -204,6 +207,7 @@ def main():
     parser.add_argument("--script", default="", help='steps as in steps.txt, with ";" between them, in place of storms')
     parser.add_argument("--sealing", action="store_true", help="play each script of scenarios/sealing.py instead")
     parser.add_argument("--wipes", action="store_true", help="the storms also empty the arbiter's disk")
+    parser.add_argument("--keep", action="store_true", help="keep the records of the runs that pass, too")
     parser.set_defaults(name="")
     parser.add_argument("--patience", type=float, default=130, help="seconds; a peer's timers can take two minutes")
     parser.add_argument("--set", action="append", default=[], metavar="FIELD=VALUE", help="a field of Scenario")

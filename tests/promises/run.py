@@ -36,7 +36,7 @@ HARMLESS = {
     "error_from_gateway",
 }
 RESTART = {"association_failed", "abort_from_peer", "abort_from_gateway"}
-AFTER_ABORT = RESTART | {"in_sacked_lost_told"}
+AFTER_ABORT = RESTART | {"in_sacked_lost_told", "in_sacked_never_seen_by_ledger"}
 # A double failure excuses a reported restart. It never excuses a silent loss, an unflagged repeat, or disorder.
 AFTER_DOUBLE = RESTART | {
     "application_told_lost",
@@ -48,7 +48,21 @@ AFTER_DOUBLE = RESTART | {
     "stale_primary_served_apart",
 }  # the last is an association of an ended lineage, which the new primary never had
 # Only one that destroys every copy excuses a loss, and only if the application is told.
-AFTER_DESTRUCTION = AFTER_DOUBLE | {"in_sacked_lost_told", "out_lost_told"}
+# The ledger does not know what was told. It also misses the latest commits then, and finds their messages repeated.
+WITHOUT_LATEST_COPY = {
+    "checkpoint_never_shown_by_ledger",
+    "worker_checkpoint_never_shown_by_ledger",
+    "in_repeat_after_confirmed_commit_by_ledger",
+}
+AFTER_DESTRUCTION = {
+    *AFTER_DOUBLE,
+    *WITHOUT_LATEST_COPY,
+    "in_sacked_lost_told",
+    "out_lost_told",
+    "in_sacked_never_seen_by_ledger",
+    "in_seen_but_never_committed_by_ledger",
+    "out_accepted_vanished_by_ledger",
+}
 PLANTED = {
     "in_sacked_lost_silently",
     "in_duplicate",
@@ -67,6 +81,8 @@ PLANTED = {
     "in_duplicate_from_spool",
     "name_changed",
     "waited_in_vain",
+    *(f"in_{error}_by_ledger" for error in ("sacked_never_seen", "repeat_unflagged", "overtaken", "corrupt")),
+    *(f"out_{error}_by_ledger" for error in ("accepted_vanished", "twice", "overtaken", "corrupt")),
 }
 
 
@@ -133,6 +149,8 @@ def play(site, scenario, rng):
     site.reap()
     json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status), open(f"{site.dir}/watched.json", "w"))
     held = set_aside_with_the_pair(site) if scenario.sockets else []
+    if not scenario.sockets:
+        write_parked_sends(site)
     site.kill(sorted(site.procs, key=lambda name: name != "wire"))
     write_exact_spools(site)
     if scenario.sockets:
@@ -144,6 +162,16 @@ def set_aside_with_the_pair(site):
     only = ["--set-aside"] * bool(site.s.contract)
     export = site.command("a", "mailbox", "export", *only, "-a", "check").communicate()[0]
     return [line for line in export.splitlines() if line.startswith("{") and '"payload"' in line]
+
+
+def write_parked_sends(site):
+    """Those that a library has left among the set-aside messages, in this lineage or in an earlier one."""
+    commands = (("mailbox", "export", "--set-aside", "-a", "check"), ("spool", "export")) if site.primary() else ()
+    lines = "".join(site.command(site.primary(), *words).communicate()[0] for words in commands).splitlines()
+    with open(f"{site.dir}/parked.txt", "w") as sends:
+        for item in (json.loads(line) for line in lines if line.startswith("{") and '"held-' in line):
+            if item["reason"] == "unsent":
+                print(item["payload_protocol"], item["payload"], file=sends)
 
 
 def write_reports_of_exec(site, lines):
@@ -302,6 +330,7 @@ def judge(name, scenario, folder):
         if f["double"] or in_wake:
             overlapping = [f] if scenario.patient else faults[i - 1 : i + 2]
             excused |= AFTER_DESTRUCTION if any(each.get("destroys") for each in overlapping) else AFTER_DOUBLE
+            excused |= WITHOUT_LATEST_COPY if scenario.wal.get("always") is False else set()
         one_abort = f.get("peer_aborts") and f["found"]["association_failed"] <= 1
         f["broken"] = sorted(set(+f["found"]) - HARMLESS - excused - (AFTER_ABORT if one_abort else set()))
         held &= not f["broken"]
@@ -394,6 +423,9 @@ def run(args, name, settings, cores):
         stdout=open(f"{folder}/check.txt", "w"),
         check=True,
     )
+    if not scenario.sockets:
+        ledger = [sys.executable, "-B", f"{HERE}/ledger.py", folder, scenario.mode, "--findings"]
+        subprocess.run([*pinned, *ledger], stdout=open(f"{folder}/check.txt", "a"), check=True)
     passed = judge(name, scenario, folder)
     for entry in os.scandir(folder):
         if entry.name.startswith(("state-", "old-", "disk-", "images")) or entry.name == "run":

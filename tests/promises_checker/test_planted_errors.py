@@ -21,8 +21,8 @@ from rig import FROM_SPOOL, RECEIVE, RECORD, UP  # noqa: E402
 Record = collections.namedtuple("Record", "time id aux conn len hash stream flags type name", defaults=[0] * 10)
 SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, LOST, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 10, 11, 13
 OPENING, RULE_BROKEN, SPOOL_RELEASED, EXITED_IN_ORDER, COMMIT_SEEN, WRITE_SEEN = 21, 24, 25, 26, 27, 28
-WIRE_ACK, SPOOLED, SPOOL_END = 14, 18, 19
-MAYBE_SEEN, LATE, NEVER_SENT, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 16, 32
+WIRE_ACK, INHERITED, SPOOLED, SPOOL_END, DIAL_FAILED = 14, 17, 18, 19, 20
+MAYBE_SEEN, LATE, NEVER_SENT, SENDS_MAY_BE_MISSING, FRESH, NEEDS_NO_COMMIT = 1, 2, 4, 16, 32, 32
 WHOLE_MESSAGE, FROM_GATEWAY = 3, 64
 CRASHED, STOPPED = 1, 2
 UP_TWICE = 1
@@ -43,13 +43,13 @@ class Run:
 
     def __init__(self):
         self.logs, self.time, self.tenures = collections.defaultdict(list, wire=[]), 0, 0
-        self.mode, self.aside = "plain", []
+        self.mode, self.aside, self.parked = "plain", [], []
         self.add("peer", DIAL)
         self.add("peer", UP)
 
     def add(self, log, kind, **fields):
         self.time += 1_000_000
-        self.logs[log].append(Record(time=self.time, conn=CONN, type=kind, **fields))
+        self.logs[log].append(Record(**dict(time=self.time, conn=CONN, type=kind) | fields))
 
     def message(self, log, kind, number, **fields):
         self.add(log, kind, **dict(id=number, len=16, hash=hash_of(number), name=LINEAGE | number) | fields)
@@ -88,8 +88,9 @@ class Run:
         checker = Path(os.environ["HITLESS_BIN"]).parent / "test-bin/promises-check"
         with tempfile.TemporaryDirectory() as folder:
             self.write(folder)
-            lines = (f"{PROTOCOL} {struct.pack('2Q', number, 0).hex()}\n" for number in self.aside)
-            Path(folder, "aside.txt").write_text("".join(lines))
+            for name, numbers in ("aside.txt", self.aside), ("parked.txt", self.parked):
+                lines = (f"{PROTOCOL} {struct.pack('2Q', number, 0).hex()}\n" for number in numbers)
+                Path(folder, name).write_text("".join(lines))
             output = subprocess.check_output([checker, folder, f"mode={self.mode}", "relays=1"], text=True)
         return {line.split()[1] for line in output.splitlines() if line.startswith("finding ")}
 
@@ -339,7 +340,7 @@ def test_an_unaccepted_send_may_wait_for_the_seal_only_if_it_is_relayed_or_that_
         run.add(sender, SPOOLED, name=LINEAGE)
         run.add(sender, SPOOL_END, aux=8)
     if then == "is told":  # No commit follows before the next generation.
-        run.message(sender, SEND_FAILED, number, flags=MAYBE_SEEN)
+        run.message(sender, SEND_FAILED, number, flags=MAYBE_SEEN | NEEDS_NO_COMMIT)
     if "dies" not in then:
         run.add(sender, DEPOSED)
     run.resume("worker3" if "dies" in then else sender, hash=2, flags=FRESH)

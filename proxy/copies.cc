@@ -43,10 +43,14 @@ void Copies::Send(int64_t time, mailbox::Retention change) {
   change.second = clock_.second();
   change.block = std::move(block_);
   mailbox::AsideChange request{.retention = std::move(change)};
-  Bytes encoded;
-  Encoder{encoded}(request);
+  Ask(request);
   block_ = std::move(request.retention.block);
   block_.clear();
+}
+
+void Copies::Ask(const mailbox::AsideChange& request) {
+  Bytes encoded;
+  Encoder{encoded}(request);
   unanswered_bytes_ += unanswered_.emplace_back(Request{core_.SetAside(encoded), encoded.size()}).bytes;
 }
 
@@ -99,6 +103,7 @@ bool Copies::Save(bool is_new_second, int64_t time) {
   }
   const bool has_news = !block_.empty() || change.holds || verdicts;
   if (has_news) Send(time, std::move(change));
+  if (is_first && !has_news) Ask({});
   if (has_loss && format_ < FormatLevel::k3_1) EndRun(time);
   return has_news || is_new_second;
 }

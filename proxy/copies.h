@@ -45,6 +45,7 @@ class Copies {
     std::map<Second, size_t> in_ring;
   };
 
+  void Ask(const mailbox::AsideChange& request);
   void Send(int64_t time, mailbox::Retention change);
   void EndRun(int64_t time);
   void PollRoom();

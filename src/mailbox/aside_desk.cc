@@ -26,7 +26,8 @@ RetainedReads* AsideDesk::RetainedOf(const std::string& application) {
   RetainedReads& reads = retained_reads_.try_emplace(application, service_, application).first->second;
   // One application has an eighth of the receive memory, and all together a quarter.
   reads.set_room(config_.receive_memory / 4 / std::max<size_t>(retaining_applications_, 2));
-  reads.NoteOwner(FindAttached(connections_, application) != nullptr);
+  const Connection* const owner = FindAttached(connections_, application);
+  reads.NoteOwner(owner != nullptr, owner != nullptr && owner->is_inside);
   return &reads;
 }
 

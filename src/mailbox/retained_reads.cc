@@ -58,7 +58,9 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
   }
   // A deposed instance may not know yet that it has ended, so its release does not count.
   const uint32_t owner = OwnersTag();
-  if (change.run == 0 || AsideQueue::TagOf(instance) != owner) return;
+  if (AsideQueue::TagOf(instance) != owner) return;
+  has_heard_owner_ = true;
+  if (change.run == 0) return;
   if (Stored known = stored(); known.owner != owner || known.run != change.run || known.has_owner_ended) {
     if (known.run != change.run) known.generation = 0;
     known.paused = PausedOwners();
@@ -249,7 +251,8 @@ void RetainedReads::Remove(std::vector<DeliveryNumber> numbers, std::optional<St
       Committed{mailbox_, {}, std::move(checkpoint), {.released = std::move(numbers)}, log.unreplicated_commits()});
 }
 
-void RetainedReads::NoteOwner(bool is_attached) {
+void RetainedReads::NoteOwner(bool is_attached, bool is_proxy) {
+  is_proxy_ = is_proxy;
   owner_ = is_attached ? Owner::kAttached : std::max(owner_, Owner::kAway);
   if (is_attached) away_since_ = kNever;
 }
@@ -334,6 +337,7 @@ uint32_t RetainedReads::RunAtWork() const {
 }
 
 void RetainedReads::Drop(DeliveryNumber& after, DeliveryNumber through) {
+  if (awaits_holds()) return;
   const uint32_t at_work = RunAtWork();
   std::vector<DeliveryNumber> dropped;
   Walk(after, [&](DeliveryNumber number, const sctp::Send& block) {

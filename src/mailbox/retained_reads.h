@@ -46,8 +46,8 @@ class RetainedReads {
   void Change(InstanceId instance, const Retention& change);
   void Sweep(Instant now);  // Removes some of the blocks that are released, or too old.
   // The mailbox names its last owner for ever. That has ended if it stays away for longer than a takeover lasts.
-  void NoteOwner(bool is_attached);
-  bool may_have_ended() const { return owner_ == Owner::kAway && RunAtWork() != 0; }
+  void NoteOwner(bool is_attached, bool is_proxy = false);
+  bool may_have_ended() const { return (owner_ == Owner::kAway && RunAtWork() != 0) || awaits_holds(); }
   // The application's table, if a program under `hitless exec` has left it and no other has come. Otherwise null.
   const Table* TableLeftBehind() const {
     return owner_ == Owner::kEnded && stored().run != 0 ? service_.store.FindTable(application_) : nullptr;
@@ -84,7 +84,7 @@ class RetainedReads {
   // Each of these takes a page of the blocks up to `through`, and moves `after` past it. The list also has
   // the copies that were spared since, whose blocks it would have missed.
   std::vector<Bytes> List(DeliveryNumber& after, DeliveryNumber through) const;
-  void Drop(DeliveryNumber& after, DeliveryNumber through);  // but not those of the program that is at work
+  void Drop(DeliveryNumber& after, DeliveryNumber through);  // but none that is or may be in use
 
  private:
   enum class Owner { kAttached, kAway, kEnded };
@@ -132,6 +132,8 @@ class RetainedReads {
 
   Stored stored() const;
   uint32_t OwnersTag() const;
+  // A new primary does not know which copies a proxy holds until that has spoken, as it does at once.
+  bool awaits_holds() const { return !has_heard_owner_ && stored().run != 0 && (owner_ == Owner::kAway || is_proxy_); }
   void Add(RequestNumber run_and_second, ByteView block, bool is_lasting);
   void AddLasting(ByteView block);
   // Call it before those blocks are removed.
@@ -147,6 +149,8 @@ class RetainedReads {
   std::string application_;
   std::string mailbox_;
   Owner owner_ = Owner::kAway;
+  bool is_proxy_ = false;  // that is attached
+  bool has_heard_owner_ = false;
   Instant away_since_ = kNever;
   Run owners_run_;
   std::map<uint32_t, Reach> reaches_;  // of the runs that this primary has heard

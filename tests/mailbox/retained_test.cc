@@ -78,6 +78,26 @@ TEST_F(Retaining, OnlyTheHeldCopiesOutlastTheirRing) {
   EXPECT_THAT(Retained(a()), ElementsAre("B")) << "The operator has not been shown it.";
 }
 
+TEST_F(Retaining, ADropWaitsUntilTheNewPrimaryKnowsWhichCopiesAreHeld) {
+  const std::vector<Hold> holds{{.reader = 'b'}};
+  Retain(owner, {.run = 1, .block = ProxysBlock("ab")});
+  Retain(owner, {.run = 1, .second = 3, .released_before = 3, .holds = holds});
+  Run(500ms);
+  TakeOver();
+  const auto drop = [&] {
+    RetainedReads& reads = *b().server.RetainedOf("app");
+    DeliveryNumber after;
+    reads.Drop(after, reads.last());
+    return reads.may_have_ended();
+  };
+  EXPECT_TRUE(drop());
+  Run(500ms);
+  Retain(owner, {.run = 1, .second = 4, .released_before = 3, .holds = holds});
+  Run();
+  EXPECT_FALSE(drop());
+  EXPECT_THAT(Retained(b()), ElementsAre("b"));
+}
+
 TEST_F(Retaining, AListHasTheCopiesThatWereSparedWhileItWasMade) {
   Retain(owner, {.run = 1, .second = 1, .block = ProxysBlock("ab")});
   Run();

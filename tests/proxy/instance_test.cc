@@ -114,6 +114,17 @@ TEST_F(InsideTheGate, NorIsItsOwnGatewayInALaterTerm) {
   EXPECT_EQ(instance.status().value().peers, 0);
 }
 
+TEST_F(InsideTheGate, ProxyWithoutCopiesHoldsUpNoDropOfThem) {
+  // Its name has had a run, of which this primary has not heard.
+  const mailbox::Position& position = own.replica->mailboxes.PositionOf("app");
+  own.server.RetainedOf("app")->Change(position.owner, {.run = 1});
+  Run();
+  own.Serve(now, kLineage, {2}, Bytes(own.replicated().begin(), own.replicated().end()));
+  EXPECT_TRUE(own.server.RetainedOf("app")->may_have_ended());
+  Run(300ms);
+  EXPECT_FALSE(own.server.RetainedOf("app")->may_have_ended());
+}
+
 TEST_F(InsideTheGate, CommandIsDoneOnlyOnceItIsCommitted) {
   own.gate_shut = true;
   Drain();

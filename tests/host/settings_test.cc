@@ -119,5 +119,14 @@ TEST(Differences, InTheRouterNeedARestartButNotTheMatesAgreement) {
   EXPECT_FALSE(MustMatchMate("nodes.router"));
 }
 
+// The digests of the heartbeats are those of 3.0.0, which cannot tell "spread" from the default.
+TEST(Differences, InAPoolsBalanceAreReportedBetweenTheMachines) {
+  Config by_protocol{.machines = {Machine{}}};
+  by_protocol.pools.emplace_back();
+  Config spread = by_protocol;
+  spread.pools.front().balance = proxy::Balance::kSpread;
+  EXPECT_TRUE(std::ranges::any_of(Differences(SettingsOf(by_protocol), SettingsOf(spread)), MustMatchMate));
+}
+
 }  // namespace
 }  // namespace hitless::host

@@ -306,6 +306,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hiccup-collapses-the-peak](bug-hiccup-collapses-the-peak.md): A short shortage of processor time cost many times its size.
 - [inherited-backlog-is-not-timed](bug-inherited-backlog-is-not-timed.md): Each loss in an inherited backlog cost a whole timeout.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
+- [killed-backend-keeps-its-legs](bug-killed-backend-keeps-its-legs.md): A killed backend kept its peers for as long as its kernel kept their legs.
 - [last-copies-die-with-the-process](bug-last-copies-die-with-the-process.md): What a library held back for the seal died with its process.
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-radio-node-taken-for-deaf](bug-late-radio-node-taken-for-deaf.md): A radio node that was 3 s late had its void messages delivered.
@@ -428,6 +429,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
 - [drill-counts-sends-by-rank](bug-drill-counts-sends-by-rank.md): The drill counted each association's sends under another's number.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
+- [drop-takes-held-copies](bug-drop-takes-held-copies.md): Just after a takeover, `mailbox drop --retained` took a pool's held copies.
 - [dropped-reads-return](bug-dropped-reads-return.md): Dropped reads came back with a replaced machine.
 - [earlier-proxy-releases-held-copies](bug-earlier-proxy-releases-held-copies.md): During a roll, the earlier release deleted a dead backend's copies.
 - [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
@@ -565,6 +567,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
 - [hung-backend-stops-the-others](bug-hung-backend-stops-the-others.md): One hung Diameter server stopped the other backends' peers.
 - [hung-packet-thread-is-borne-twice](bug-hung-packet-thread-is-borne-twice.md): A hung packet thread was waited for twice.
+- [hung-peer-is-replayed](bug-hung-peer-is-replayed.md): A backend that closes its checks could not drop a hung peer.
 - [idle-association-called-stalled](bug-idle-association-called-stalled.md): An association with an empty queue was called stalled.
 - [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.
 - [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.

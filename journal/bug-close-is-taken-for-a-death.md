@@ -10,4 +10,4 @@ Found by the outside test of these fixes: pools-1.
 
 **Test.** `Bridges.CloseOfAnOpenSessionPassesThrough*`, `Bridges.PeerIsMovedIfItsBackendClosesIt*`.
 
-**Cost.** As in 3.0.0, a backend that closes its checks is believed only at the third close in a row.
+**Cost.** As in 3.0.0, a backend that closes its checks is believed only at the third close in a row, unless [the peer is silent](bug-hung-peer-is-replayed.md).

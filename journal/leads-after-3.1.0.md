@@ -33,7 +33,7 @@ A repeat could go without a SACK while one is on its way. The link's bare acknow
 
 **The simulator.** `surges` seed 2217 stalled for over 3 s at 9f21fb2f, and has been redrawn since. It is untraced.
 
-**The proxy.** Takeovers begin a check's count anew, so a dead backend is found late. A ring that overflows into files is kept whole at a loss. For a second after a takeover, `drop --retained` may take held copies for ended ones. The machines do not compare `balance = "spread"` with the default. A Setup is not handed to a joined association when its opener ends.
+**The proxy.** Takeovers begin a check's count anew, so a dead backend is found late. A ring that overflows into files is kept whole at a loss. A Setup is not handed to a joined association when its opener ends.
 
 **Successions.** In a roll, a Reset that is stored before it is sent is lost to a successor of 3.0.0. The acknowledgement of a crossing partial Reset lacks its list. An association that is being shut down no longer counts in its node's barrier. A core's update counts as told even if the node rejects it.
 

@@ -98,6 +98,8 @@ class Backends {
   void SetMeetingPlace(Backend* backend);
   void OnFinding(Backend& backend, HealthCheck::Finding finding);
   Instant RefusalsCountFrom(Backend& backend) const;
+  bool HasOnlyOrphans(const Backend& backend) const;
+  void GiveUp(Backend& backend);
   void NoteForgotten(Backend& backend, Instant opened_at);
   void SetHealth(Backend& backend, Health health);
   void Save(Backend& backend);

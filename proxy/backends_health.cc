@@ -24,6 +24,19 @@ Instant Backends::RefusalsCountFrom(Backend& backend) const {
   return std::max(now_, backend.shook_hands_at + kAcceptsWithin);
 }
 
+// A killed program's kernel keeps each leg that has unacknowledged sends, and discards what comes on it. A program that
+// has only stopped listening looks the same if it is quiet, so its peers go only where another backend takes them.
+bool Backends::HasOnlyOrphans(const Backend& backend) const {
+  const Instant lived_at = std::max(backend.check.heard_at, *backend.refusing_since);
+  return backend.legs != 0 && backend.check.association() == 0 && now_ >= lived_at + settings_.dead_after &&
+         takes_peers();
+}
+
+void Backends::GiveUp(Backend& backend) {
+  backend.died_at = now_;
+  backend.is_given_up = has_news_ = true;
+}
+
 void Backends::OnFinding(Backend& backend, HealthCheck::Finding finding) {
   using enum HealthCheck::Finding;
   constexpr Duration kAskAgainAfter = 100ms;
@@ -36,18 +49,17 @@ void Backends::OnFinding(Backend& backend, HealthCheck::Finding finding) {
       backend.is_given_up = false;
       return SetHealth(backend, Health::kHealthy);
     case kRefused:
+      backend.refusing_since = backend.refusing_since.value_or(now_);
       if (backend.record.health == Health::kHealthy && now_ < RefusalsCountFrom(backend))
         return backend.check.Confirm(now_ + kAskAgainAfter);
       SetHealth(backend, Health::kRefusing);
+      if (HasOnlyOrphans(backend)) GiveUp(backend);
       break;
     case kEnded:
       break;
     case kSilent:
       // One association can fail by bad luck. So a backend whose messages still come is not given up for dead.
-      if (now_ >= backend.check.heard_at + settings_.dead_after / 2) {
-        backend.died_at = now_;
-        backend.is_given_up = has_news_ = true;
-      }
+      if (now_ >= backend.check.heard_at + settings_.dead_after / 2) GiveUp(backend);
       SetHealth(backend, Health::kSilent);
       break;
   }

@@ -110,9 +110,11 @@ bool Bridge::LooksLikeClose() const {
 }
 
 // A peer that could be moved is closed only on proof: the check's association is older than the leg, and outlasts it
-// for as long as the network may delay its end. Without that proof, a backend that means its close must repeat it.
+// for as long as the network may delay its end. Or the peer stays silent for as long, so that a replay would pass it
+// off as alive. Without such proof, a backend that means its close must repeat it.
 bool Bridge::IsVouchedFor() const {
-  return peer_.is_up() && LooksLikeClose() && placement_.backend()->check.HasStoodSince(backend_.id);
+  const bool is_silent = succession_.is_silent() && peer_.waiting.empty();
+  return peer_.is_up() && LooksLikeClose() && (is_silent || placement_.backend()->check.HasStoodSince(backend_.id));
 }
 
 void Bridge::OnBackendGone() {

@@ -11,6 +11,12 @@ constexpr Duration kOthersStepWithin = 10ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;  // as under `hitless exec`
 const Bytes kProbeAnswer = ProbeMessage(/*is_answer=*/true);
 
+bool AsksForSignOfLife(exec::Protocol protocol, ByteView message) {
+  constexpr uint32_t kBeat = 0x0303;
+  if (!exec::IsHeartbeat(protocol, message)) return false;
+  return protocol == exec::Protocol::kM3ua ? exec::NumberAt(message, 2, 2) == kBeat : exec::IsWatchdogRequest(message);
+}
+
 }  // namespace
 
 Succession::~Succession() {
@@ -77,6 +83,7 @@ void Succession::Observe(Party from, const client::Message& message) {
 
 // The acknowledgement of a Reset decides on the messages that wait ahead of it.
 void Succession::OnArrival(const client::Message& message) {
+  is_silent_ = false;
   is_changed_ |= transcript_.OnArrival(message.payload, message.name.tsn);
   if (!reset_) return;
   reset_->OnArrival(message.payload, message.name.tsn);
@@ -213,6 +220,7 @@ bool Succession::AwaitsWatchdog() {
 void Succession::OnSendingToPeer(const client::Message& message) {
   const auto request = own_requests_ ? own_requests_->OnWritten(message.payload) : std::nullopt;
   if (request && notes_requests_ && !Note(request->Save(), /*is_open=*/true)) StopNotingRequests();
+  is_silent_ = is_silent_ || AsksForSignOfLife(ProtocolOf(message), message.payload);
   Observe(Party::kProgram, message);
 }
 

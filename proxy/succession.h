@@ -102,6 +102,8 @@ class Succession {
   // Whether the message is of no use once its association has ended, so that it need not be listed.
   bool EndsWithAssociation(const client::Message& message, bool is_for_peer) const;
 
+  // Its backend has sent it a heartbeat, and it has said nothing since.
+  bool is_silent() const { return is_silent_; }
   const char* WhyNoMove() const;  // null if the peer can be moved
   void Probe();                   // Its backend may have restarted unnoticed.
   void BeginMove();
@@ -164,6 +166,7 @@ class Succession {
   Instant swallowed_at_ = kLongAgo;     // by the replay
   uint32_t watchdogs_ = 0;              // that it has answered
   bool is_moving_ = false;
+  bool is_silent_ = false;
   Instant held_back_at_ = kLongAgo;  // last, behind the replay of another
   bool was_rejected_ = false;        // The last replay was.
   bool is_replay_held_ = false;

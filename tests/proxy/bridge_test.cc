@@ -141,6 +141,93 @@ TEST_F(Bridges, BackendThatRejectsChecksIsBelievedOnlyIfItRepeatsAClose) {
   }
 }
 
+class BackendThatRejectsChecks : public Bridges {
+ protected:
+  // Its peer is sent a heartbeat, and the backend then closes its leg.
+  Bridge& CloseAfterHeartbeat() {
+    rejects_checks = true;
+    EndCheck();
+    Run(2s);
+    Bridge& bridge = OpenActive();
+    Say(bridge, bridge.backend_leg(), Saying(kBeat));
+    Run(1s);
+    EndLeg(bridge);
+    read.clear();
+    return bridge;
+  }
+};
+
+TEST_F(BackendThatRejectsChecks, CanDropAPeerThatLeavesItsHeartbeatUnanswered) {
+  Bridge& bridge = CloseAfterHeartbeat();
+  Run(settings.dead_after + 10ms);
+  EXPECT_TRUE(IsClosed(bridge.peer()));
+  EXPECT_THAT(read, ::testing::IsEmpty());
+}
+
+TEST_F(BackendThatRejectsChecks, GetsThePeerBackOnceThatHasSpoken) {
+  Bridge& bridge = CloseAfterHeartbeat();
+  Run(settings.dead_after / 2);
+  Say(bridge, bridge.peer(), Saying(kData));
+  Run(settings.dead_after);
+  EXPECT_FALSE(IsClosed(bridge.peer()));
+  EXPECT_EQ(read.back(), std::pair(&bridge, kData));
+}
+
+TEST_F(BackendThatRejectsChecks, LosesASlowPeerToAnotherIfItHasDied) {
+  AddSecondBackend();
+  Bridge& bridge = CloseAfterHeartbeat();
+  refuses = [&](const sctp::Order& dial) { return dial.addresses == settings.backends[0].addresses; };
+  Run(settings.dead_after + 10ms);
+  EXPECT_FALSE(IsClosed(bridge.peer()));
+  EXPECT_EQ(PeersOn("two"), 1);
+}
+
+// Its kernel keeps the leg for the sake of its last sends, and discards what comes.
+class KilledBackend : public Bridges {
+ protected:
+  Bridge& Kill() {
+    completes_closes = true;
+    Bridge& bridge = OpenActive();
+    refuses = [&](const sctp::Order& dial) { return dial.addresses == settings.backends[0].addresses; };
+    EndCheck();
+    return bridge;
+  }
+};
+
+TEST_F(KilledBackend, LosesThePeerWhoseLegItsKernelKeeps) {
+  AddSecondBackend();
+  Bridge& bridge = Kill();
+  Run(2 * settings.dead_after);
+  EXPECT_FALSE(IsClosed(bridge.peer()));
+  EXPECT_EQ(PeersOn("two"), 1);
+}
+
+// Fails with: the peer stays on the dead program's leg
+TEST_F(KilledBackend, KnownBugLosesThatPeerThoughAnotherProgramListensAtOnce) {
+  Bridge& bridge = Kill();
+  const Association leg = bridge.backend_leg();
+  refuses = [](const sctp::Order&) { return false; };
+  unanswered = &bridge;
+  Run(3 * settings.dead_after);
+  EXPECT_TRUE(IsClosed(leg)) << "the peer stays on the dead program's leg";
+}
+
+TEST_F(KilledBackend, IsNotOneThatStillSpeaks) {
+  AddSecondBackend();
+  Bridge& bridge = Kill();
+  for (int times = 0; times < 6; ++times) {
+    Say(bridge, bridge.backend_leg(), Saying(kData));
+    Run(settings.dead_after / 2);
+  }
+  EXPECT_EQ(counters.peers_moved, 0);
+}
+
+TEST_F(KilledBackend, KeepsThePeerWhileNoOtherWouldTakeIt) {
+  Bridge& bridge = Kill();
+  Run(3 * settings.dead_after);
+  EXPECT_FALSE(IsClosed(bridge.peer()) || IsClosed(bridge.backend_leg()));
+}
+
 TEST_F(Bridges, MoveThatHasHeldIsForgottenThoughATakeoverFollows) {
   Bridge& bridge = OpenActive();
   for (int deaths = 0; deaths < 3; ++deaths) {

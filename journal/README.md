@@ -56,6 +56,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [turns-have-a-price](turns-have-a-price.md): The simulator prices each turn.
 - [workloads-at-full-scale](workloads-at-full-scale.md): Every workload at its full scale, and two rolls.
 - [writer-in-real-time](writer-in-real-time.md): The WAL's writer runs in real time.
+- [contradictions-of-3.0.0](contradictions-of-3.0.0.md): Where the documents of 3.0.0 contradicted each other.
 
 ## The designs of 3.0.0
 

@@ -89,5 +89,5 @@ A cut of a single peer still takes up to 1.6 s to find, unless the mate has late
 
 ## A plan that broke its own rule
 
-The simulator times a peer with RFC 9260's timers only if adoption is on or there is a single fault, because otherwise [no gateway can help it](../docs/concepts/steering.md#what-no-gateway-can-shorten). The class `spares` added two faults after that rule had been
+The simulator times a peer with RFC 9260's timers only if adoption is on or there is a single fault, because otherwise [no gateway can help it](../docs/concepts/steering.md#waits-for-the-peers-own-timers). The class `spares` added two faults after that rule had been
 applied, and one of its seeds in 70,000 failed for that. Those runs keep their peers, their faults and the 3 s. Each fault now waits until such a peer trusts both addresses again, and the run fails if it never does.

@@ -369,4 +369,5 @@ The manual sums these up for operators. [The challenge](limits-challenged.md) ha
 | Behind a peer that takes only one address, a machine stays untested if it may not send from that address, or if nobody may reach it and a hook moves the addresses. | It gets the same silence as one without a route, or with a closed port. |
 | Where a hook moves the addresses, a filter goes unseen if it drops only the packets for the other machine's address. The pair is then only partly protected. | Only a move of the live address could show it, and a hook's move can stall every peer for seconds. |
 | With no association, a filtered port goes unseen if neither machine has ever reached the other's. The pair is then only partly protected. | A sound site may keep them apart. No call is at stake, and the first one is tested at once. |
+| Without adoption or shadowing, a peer that knows only one of the pair's addresses loses its association with that machine. | It sends only to that address, and drops what comes from any other. The operator has said that the address cannot move. |
 | An association fails if its path narrows under a large message, and drops IP fragments too. | A chunk that has been sent cannot be cut again. |

@@ -93,7 +93,7 @@ A gateway could inflate that window by holding SACKs back. We will not cheat con
 
 ## Cases with no cure
 
-[docs/steering.md](../docs/concepts/steering.md#what-no-gateway-can-shorten) lists them. One earlier guess was incomplete: we had put
+[docs/steering.md](../docs/concepts/steering.md#waits-for-the-peers-own-timers) lists them. One earlier guess was incomplete: we had put
 a 4 s stall on a lossy network down to a lost probe. In the run that we traced it was the *retransmission* that was lost.
 Deleting the dead address would spare a peer with ASCONF the detour, but we can never know that it has no DATA in flight to
 that address, and Linux would never resend such DATA.

@@ -24,6 +24,7 @@ class Ledger {
   uint64_t TagsOf(AssociationId id) const;
   uint16_t StreamsOf(AssociationId id) const { return entries_.at(id).streams; }  // of one that is up
   size_t SendBufferOf(AssociationId id) const { return entries_.at(id).buffer; }  // likewise
+  size_t SendQueueOf(AssociationId id) const { return entries_.at(id).queued; }   // likewise
   bool empty() const { return entries_.empty(); }
   size_t queued() const { return queued_; }
 

@@ -148,6 +148,10 @@ class ThreadedClient : public Client {
     const std::lock_guard lock(mutex_);
     return core_.SendBufferOf(association);
   }
+  size_t SendQueueOf(Association association) override {
+    const std::lock_guard lock(mutex_);
+    return core_.SendQueueOf(association);
+  }
   void OpenReserve() override {
     const std::lock_guard lock(mutex_);
     core_.SetReserve(true);

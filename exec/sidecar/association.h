@@ -41,6 +41,7 @@ struct Write {
 struct Dues {
   std::deque<Write> writes;
   size_t charge = 0;
+  int32_t collected = 0;  // the credit of the writes since the last grant
   bool transcript_changed = false;
   Ending ending = Ending::kNone;  // after the writes
   bool listed = false;            // with the Uplink

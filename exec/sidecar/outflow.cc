@@ -7,7 +7,7 @@ namespace {
 
 constexpr int32_t kCredit = 64 * kKiB;  // An association is given this much at a time, while the gateway has room.
 
-int32_t CreditWithin(size_t reserve) { return static_cast<int32_t>(std::min<size_t>(kCredit, reserve / 4)); }
+int32_t CreditWithin(size_t buffer) { return static_cast<int32_t>(std::min<size_t>(kCredit, buffer / 4)); }
 
 // The association that takes a write in place of an ended one, if any does.
 Association* LaterFor(const Association& association, const Write& write) {
@@ -154,10 +154,11 @@ void Outflow::OnWrite(Socket& socket, Association& association, Write write) {
   const int flags = write.info.sinfo_flags;
   Dues& dues = association.dues;
   if (context_.commons.SlotOf(association.id).credit < kCredit / 2 &&
-      !(context_.uplink && context_.uplink->is_reserve_spent()) && !Grant(association) &&
+      !(context_.uplink && context_.uplink->is_reserve_spent()) && !GiveBack(association) &&
       dues.charge >= 2 * MostUncommitted(association)) {
     Congest(socket, association);  // The program has written without credit.
   }
+  dues.collected = std::min(dues.collected + CreditFor(write.payload.size()), kCredit);
   if (write.info.sinfo_timetolive != 0 || (flags & SCTP_PR_SCTP_MASK) != 0) {
     context_.complaints.Add("A message's lifetime is not honoured: every message is reliable.");
   }
@@ -251,19 +252,23 @@ void Outflow::SetFailuresAside() {
   }
 }
 
-// The gateway's reserve is as large as the send buffer, which is not known before the handshake.
-size_t Outflow::ReserveOf(const Association& association) const {
+// It is not known before the handshake.
+size_t Outflow::SendBufferOf(const Association& association) const {
   constexpr size_t kAssumed = 256 * kKiB + kCredit;
   const size_t buffer =
       association.is_up() && context_.uplink ? context_.uplink->client().SendBufferOf(association.up.association) : 0;
-  return buffer == 0 ? kAssumed : std::min(buffer, client::kMaxBytesInCommit);
+  return buffer == 0 ? kAssumed : buffer;
 }
 
-// The reserve is sure to take so many bytes and one more credit. A step that writes more is committed in parts, and can
-// no longer be undone.
+// The gateway's reserve is a second send buffer. A step and one more credit may take half of it, and the rest is kept
+// for the answer that a planned restart interrupts. A step that writes more is committed in parts, and can no longer be
+// undone.
 size_t Outflow::MostUncommitted(const Association& association) const {
-  const size_t reserve = ReserveOf(association);
-  return reserve - CreditWithin(reserve);
+  const size_t buffer = SendBufferOf(association);
+  const size_t queued =
+      association.is_up() && context_.uplink ? context_.uplink->client().SendQueueOf(association.up.association) : 0;
+  const size_t room = buffer - std::min(queued, buffer) + buffer / 2;
+  return std::min({room, buffer, client::kMaxBytesInCommit}) - CreditWithin(buffer);
 }
 
 bool Outflow::HasRoom(const Association& association) {
@@ -279,7 +284,17 @@ bool Outflow::Grant(Association& association) {
   const bool is_in_replay = association.is_replaying() || (association.replay && context_.succession.Is<Replaying>());
   if (!has_room && !(is_in_replay && association.dues.writes.empty())) return false;
   const bool is_last = !has_room || (context_.uplink && context_.uplink->is_reserve_spent() && !association.cut_off);
-  context_.commons.SlotOf(association.id).credit = is_last ? 1 : CreditWithin(ReserveOf(association));
+  context_.commons.SlotOf(association.id).credit = is_last ? 1 : CreditWithin(SendBufferOf(association));
+  association.dues.collected = 0;
+  return true;
+}
+
+// More writes may be on their way, and count against the same credit. So only that of the collected ones comes back.
+bool Outflow::GiveBack(Association& association) {
+  if (!HasRoom(association)) return false;
+  std::atomic<int32_t>& credit = context_.commons.SlotOf(association.id).credit;
+  const int32_t spent = std::max(CreditWithin(SendBufferOf(association)) - credit, 0);
+  credit += std::min(std::exchange(association.dues.collected, 0), spent);
   return true;
 }
 

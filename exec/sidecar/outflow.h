@@ -16,6 +16,7 @@ class Outflow {
   bool MaySleepUntil(Instant due);
   void Drain(Socket& socket);  // of its writes, and then of its reads
   void Route(Socket& socket, Write write);
+  bool GiveBack(Association& association);  // Returns whether it has room.
   void SetResponseAside(const Socket& socket, const Endpoint& client, const Write& write);
   void OnWrite(Socket& socket, Association& association, Write write);
   // A message of the sidecar's own. Returns whether the association takes it.
@@ -40,7 +41,7 @@ class Outflow {
   bool ReadWrites(Socket& socket);
   void Queue(Association& association, Write write);
   void NotePart(Association& association);
-  size_t ReserveOf(const Association& association) const;
+  size_t SendBufferOf(const Association& association) const;
   size_t MostUncommitted(const Association& association) const;
   bool HasRoom(const Association& association);
   void Congest(Socket& socket, Association& association);

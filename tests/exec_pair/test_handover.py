@@ -37,6 +37,26 @@ def test_planned_restarts_lose_no_answer_that_waits_for_a_slow_peer(run, peer, p
     assert [each.rstrip() for each in peer.await_last(messages[-1].ljust(50000))] == messages
 
 
+def test_a_large_batch_leaves_room_for_the_answer_that_a_planned_restart_interrupts(run, peer, port):
+    text = """
+door = listening(); sys.stdin.readline(); ours = door.accept()[0]
+while message := ours.recv(100):
+    for _ in range(int(message)): say_unfenced("answering"); ours.send(bytes(50000))
+"""
+    first, association = run(text, "--finish-within", 5), peer.connect(port)
+    # The first answer nearly fills the send buffer. The batches then grow, until one has all the other requests.
+    requests = [19] + [0] * 3000 + [9] * 8
+    for parts in requests:
+        peer.send(association, b"%d" % parts)
+    first.tell()
+    first.await_saying("answering", 20)
+    time.sleep(0.5)
+    first.stop()
+    assert "leaves no room" not in first.log()
+    run(text).tell()
+    assert len(peer.await_messages(sum(requests))) == sum(requests)
+
+
 def test_a_planned_restart_waits_for_a_thread_that_sleeps_over_its_message(run, peer, port):
     first = run(ECHO % "time.sleep(0.5)", *AT_ONCE, "--finish-within", 20)
     peer.send(peer.connect(port), b"request")

@@ -40,7 +40,6 @@ def slow_copies(tmp_path, monkeypatch):
     return compiled(tmp_path, SLOW_COPIES, "-shared", "-fPIC")
 
 
-@pytest.mark.xfail(shows="it has exceeded the reserve", strict=False)
 def test_its_death_does_not_abort_a_peer_that_has_stopped_reading(run, peer, port, slow_copies):
     first, association = run(PARTS, *BY_ECHO, preload=slow_copies), peer.connect(port)
     # The small steps fill the peer's window and most of the send buffer, and the next exceeds the reserve.

@@ -109,6 +109,8 @@ class Client {
   // Says that the next request will be waited for, so that the pair does not let it gather others for its disks.
   // AwaitAcceptance with a timeout does so by itself.
   virtual void Hurry() {}
+  // What the peer has yet to confirm, counted as by SendBufferOf.
+  virtual size_t SendQueueOf(Association /*association*/) { return 0; }
 };
 
 const char* Describe(Status status);

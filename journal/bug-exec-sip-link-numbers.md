@@ -10,7 +10,7 @@ Found by the outside test of `hitless exec` (exec-5).
 
 **Fix.** We judge the response that the successor *writes*, however it came. It stays on its link if its request came by that link, or its top Via names that peer. Otherwise it takes the link of its request, or the one that its Via names (RFC 3261, 18.2.2). If there is none, it is set aside as `unsent`, under the Via's address. No message is changed any more.
 
-**A wrong guess.** I expected the table of open reads to have each such request, with its link. But a forward by UDP is an effect, so the predecessor sets those requests aside, and only the Via is left. A Via without `rport` names the port that the client listens on, and the first version set all such clients' responses aside, even on the right link. A host's only link now stands for it.
+**A wrong guess.** I expected the table of open reads to have each such request, with its link. But a forward by UDP is an effect, so the predecessor sets those requests aside, and only the Via is left. A Via without `rport` names the port that the client listens on, and the first version set all such clients' responses aside, even on the right link. The second let a host's only link stand for it. But if two clients shared an address and one had left, the other got its response.
 
 | rejected | why |
 | --- | --- |
@@ -18,8 +18,14 @@ Found by the outside test of `hitless exec` (exec-5).
 | `sctp_assoc_reuse = 0` | It is an option, which the unit cannot set, and it cuts off clients that do not listen. |
 | To show the successor made-up associations until its numbers are past its predecessor's | It rests on how one program counts. |
 
-**Cost.** A successor keeps a hash of its last 131,072 to 262,144 requests, and looks for the top Via of each SIP message. A response with no known link costs a pass over the associations.
+**The rule now.** A response needs a known request, or a Via with the link's address and port. So that clients without `rport` lose nothing, a predecessor leaves the hashes and links of its open requests in the application's checkpoint.
+Three more guesses went with that one:
 
-**What is left.** Two clients on one address whose Vias have neither their source ports nor `rport` cannot be told apart. Their responses are set aside. If one of them has left, its response goes to the other, which is the address that its Via names. `SipLinksTest.KnownBugOnlyLinkOfAnAddress*` shows that. A fix needs the predecessor to pass on the links of the requests that it sets aside.
+- A response to a forgotten request stayed with its host. Answered requests are now kept apart from open ones, so only 131,072 *unanswered* ones can displace a call that rings.
+- A Via with a name and no `received` left the response wherever it was written.
+- A program that inherited no association was not taken for a successor, so a new client could get the response for one that had left.
 
-**Tests.** `test_the_response_to_a_predecessors_forward_reaches_its_own_client`, `test_one_that_comes_by_udp_reaches_its_client_or_is_listed`, and `SipLinksTest`.
+**Cost.** A successor keeps up to 262,144 hashes of open requests and as many of answered ones, and looks for the top Via of each SIP message. A response with no known link costs a pass over the associations. The last commit has 16 bytes for each open request, up to 48 KiB.
+Without `rport`, a response is set aside if its request was not open at the succession, as under `rest`, or was not among the newest 3,072 of those that were set aside.
+
+**Tests.** `test_the_response_to_a_predecessors_forward_reaches_its_own_client`, `test_one_that_comes_by_udp_reaches_its_client_or_is_listed`, `test_the_response_for_a_client_that_has_left_is_kept_from_its_neighbour`, and `SipLinksTest`.

@@ -36,12 +36,10 @@ ProfileKey SipKeyOf(client::Association link, const SipMessage& sip, absl::strin
   return KeyOn(Profile::kSip, link, call + '\n' + sequence + '\n' + sip.Branch());
 }
 
-// Only a final response ends the transaction, and an ACK has none (17.1.1.3).
 ProfileKey SipKeyOf(client::Association link, ByteView message, bool is_read) {
   const SipMessage sip(message);
-  const bool is_request = sip.is_request() && !absl::StartsWith(sip.start_line(), "ACK ");
-  const bool is_final = sip.is_response() && !absl::StartsWith(sip.start_line(), "SIP/2.0 1");
-  return (is_read ? is_request : is_final) ? SipKeyOf(link, sip, sip.Field("cseq")) : ProfileKey{};
+  return (is_read ? sip.needs_response() : sip.is_final_response()) ? SipKeyOf(link, sip, sip.Field("cseq"))
+                                                                    : ProfileKey{};
 }
 
 ProfileKey ProfileKeyOf(const Contract& contract, Protocol protocol, client::Association link, ByteView message,

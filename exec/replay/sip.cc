@@ -33,6 +33,8 @@ SipMessage::SipMessage(ByteView message) : text_(reinterpret_cast<const char*>(m
 
 bool SipMessage::is_request() const { return absl::EndsWith(start_line_, "SIP/2.0"); }
 bool SipMessage::is_response() const { return absl::StartsWith(start_line_, "SIP/2.0 "); }
+bool SipMessage::needs_response() const { return is_request() && !absl::StartsWith(start_line_, "ACK "); }
+bool SipMessage::is_final_response() const { return is_response() && !absl::StartsWith(start_line_, "SIP/2.0 1"); }
 
 absl::string_view SipMessage::Field(absl::string_view name, absl::string_view compact) const {
   for (size_t end = start_line_.size(); end < text_.size();) {
@@ -74,9 +76,8 @@ SipMessage::Sender SipMessage::SenderOfRequest() const {
   if (sender.host.empty()) sender.host = absl::StripAsciiWhitespace(sent_by.substr(0, colon));
   sender.host = absl::StripSuffix(absl::StripPrefix(sender.host, "["), "]");
   uint32_t port = 0;
-  sender.has_source_port = absl::SimpleAtoi(OfTopVia("rport"), &port);
-  const bool has_port =
-      sender.has_source_port || absl::SimpleAtoi(NameAndValue(sent_by.substr(colon), ':').second, &port);
+  const bool has_port = absl::SimpleAtoi(OfTopVia("rport"), &port) ||
+                        absl::SimpleAtoi(NameAndValue(sent_by.substr(colon), ':').second, &port);
   sender.port = static_cast<uint16_t>(has_port ? port : kDefaultPort);
   return sender;
 }

@@ -14,13 +14,15 @@ class SipMessage {
   struct Sender {
     absl::string_view host;  // a name or an address
     uint16_t port = 0;
-    bool has_source_port = false;
   };
 
   explicit SipMessage(ByteView message);
 
   bool is_request() const;
   bool is_response() const;
+  // Only a final response ends a transaction, and an ACK has none (17.1.1.3).
+  bool needs_response() const;
+  bool is_final_response() const;
   absl::string_view start_line() const { return start_line_; }
   // The value of the first field with that name or its compact form, with any lines that continue it.
   absl::string_view Field(absl::string_view name, absl::string_view compact = {}) const;

@@ -58,7 +58,6 @@ void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   association->up_sequence = association->last_sequence = sequence;
   context_.inflow.Skip(*association, sequence);
   context_.answers.Inherit(*association);
-  if (inherited) context_.sip_links.OnSuccession();
   if (inherited) context_.replays.OnInherited(association);
   const Parting parting = association->transcript.parting();
   association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.

@@ -26,6 +26,8 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   stale_ports_end_ = kNever;
   context_.succession.Enter(Replaying(context_.settings.claim_within));
   context_.replays.OnResumed();
+  if (!resumed.checkpoint.empty() || !resumed.associations.empty())
+    context_.sip_links.OnSuccession(predecessors.sip_requests);
   context_.commons.muted = false;
   for (const client::Up& up : resumed.associations) context_.lifecycle.OnUp(up, 0, /*inherited=*/true);
   for (const client::Entry& entry : resumed.table) {
@@ -260,6 +262,7 @@ void Ownership::BeginSettling(Parted parted) {
   context_.uplink->SpendReserve();
   context_.uplink->Retry();
   context_.uplink->checkpoint().settled = true;
+  context_.uplink->checkpoint().sip_requests = SipLinks::UnansweredAmong(context_.receipts.open());
 }
 
 void Ownership::StepSettling(Settling& settling) {

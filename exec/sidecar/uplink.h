@@ -6,6 +6,7 @@
 #include "hitless/client.h"
 #include "sidecar/association.h"
 #include "sidecar/counters.h"
+#include "sidecar/sip_links.h"
 
 namespace hitless::exec {
 
@@ -13,12 +14,13 @@ namespace hitless::exec {
 struct ApplicationCheckpoint {
   bool settled = true;          // it has left in good order
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
+  std::vector<SipLinks::Unanswered> sip_requests;
 
   friend bool operator==(const ApplicationCheckpoint&, const ApplicationCheckpoint&) = default;
   static void Fields(auto& self, auto&& visit) {
     uint32_t maybe_lost = 0;  // Only a sidecar of 2.0.1 reads these two.
     bool marks_reads = true;
-    visit(self.settled, maybe_lost, self.ports, Appended(marks_reads));
+    visit(self.settled, maybe_lost, self.ports, Appended(marks_reads), Appended(self.sip_requests));
   }
 };
 

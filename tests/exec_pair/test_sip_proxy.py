@@ -82,9 +82,26 @@ def test_one_that_comes_by_udp_reaches_its_client_or_is_listed(run, peer, port, 
     def listed():
         return sorted(calls_in(each for each in aside.payloads() if each.startswith(b"SIP")))
 
-    # The successor has no link of the last client's number, and so writes to the address in that Via.
-    delivered, unsent = (list(clients), [20000]) if via_has_port else ([], [20000, 20001, 20002])
-    eventually(lambda: len(peer.got()) >= len(delivered) and len(listed()) >= len(unsent))
-    assert listed() == unsent
+    eventually(lambda: len(peer.got()) >= len(clients) and listed())
+    assert listed() == [20000]
     for client_port, link in clients.items():
-        assert calls_in(peer.got(link)) == [client_port] * (client_port in delivered)
+        assert calls_in(peer.got(link)) == [client_port]
+
+
+@pytest.mark.parametrize("neighbour_is_new", [False, True])
+def test_the_response_for_a_client_that_has_left_is_kept_from_its_neighbour(run, peer, port, aside, neighbour_is_new):
+    asked = request(port + 1, 5060, 1)
+    response = b"SIP/2.0 200 OK" + asked[asked.index(b"\r\n") :]
+    first = run("ours = listening(kind=socket.SOCK_SEQPACKET)\nwhile True: ours.recv(2000); say('read')")
+    leaver = peer.connect(port, 20000)
+    neighbour = None if neighbour_is_new else peer.connect(port, 20001)
+    peer.send(leaver, asked)
+    first.await_saying("read")
+    peer.client.shutdown(leaver)
+    eventually(lambda: aside.has_consumed_the_end_of(port, 20000))
+    first.crash()
+    text = f"ours = listening().accept()[0]; ours.recv(9); ours.send({response}); ours.send(b'last'); time.sleep(99)"
+    run(text).await_turn()
+    peer.send(neighbour or peer.connect(port, 20001), b"go")
+    assert peer.await_last(b"last") == [b"last"]
+    assert aside.await_payloads(1, "unsent") == [response]

@@ -20,7 +20,7 @@ class SipLinksTest : public testing::Test {
     AddLink(kFirst, "10.0.0.1", 6001);
     AddLink(kNeighbour, "10.0.0.1", 6002);
     AddLink(kFar, "2001:db8::1", 5060);
-    sip_.OnSuccession();
+    sip_.OnSuccession({});
   }
 
   void AddLink(client::Association id, std::string_view address, uint16_t port) {
@@ -54,10 +54,18 @@ TEST_F(SipLinksTest, ResponseToAnUnknownRequestGoesToTheAddressInItsVia) {
   EXPECT_EQ(LinkOfResponse("[2001:db8::1]:5060;rport;branch=z1", kFar), kFar);
 }
 
-TEST_F(SipLinksTest, OnlyLinkOfAHostStandsForItUnlessTheViaHasAnotherSourcePort) {
-  EXPECT_EQ(LinkOfResponse("[2001:db8::1]:5070;branch=z1", kFirst), kFar);
+TEST_F(SipLinksTest, ResponseToAnUnknownRequestReachesNoLinkThatItsViaDoesNotName) {
+  EXPECT_EQ(LinkOfResponse("[2001:db8::1]:5070;branch=z1", kFirst), kNowhere);
   EXPECT_EQ(LinkOfResponse("[2001:db8::1];rport=5070;branch=z1", kFar), kNowhere);
   EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kNowhere);
+  EXPECT_EQ(LinkOfResponse("name;branch=z1", kFirst), kNowhere);
+}
+
+TEST_F(SipLinksTest, LinkOfAnInheritedRequestCountsForMoreThanItsVia) {
+  sip_.OnInherited(kFirst, RequestWith("10.0.0.1:6002;branch=z1"));
+  sip_.OnInherited(kFirst, RequestWith("name;branch=z2"));
+  EXPECT_EQ(LinkOfResponse("10.0.0.1:6002;branch=z1", kNeighbour), kFirst);
+  EXPECT_EQ(LinkOfResponse("name;branch=z2", kNeighbour), kFirst);
 }
 
 TEST_F(SipLinksTest, ResponseForAClientThatHasGoneReachesNoOther) {
@@ -66,11 +74,9 @@ TEST_F(SipLinksTest, ResponseForAClientThatHasGoneReachesNoOther) {
   EXPECT_EQ(LinkOfResponse("10.0.0.1:6004;branch=z2", kFirst), kNowhere);
 }
 
-// Fails with: gets the response of a client that has left
-TEST_F(SipLinksTest, KnownBugOnlyLinkOfAnAddressIsNotTakenForThatOfAClientThatHasLeft) {
+TEST_F(SipLinksTest, OnlyLinkOfAnAddressIsNotTakenForThatOfAClientThatHasLeft) {
   links_.erase(kNeighbour);
-  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kNowhere)
-      << "A neighbour gets the response of a client that has left.";
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kNowhere);
 }
 
 TEST_F(SipLinksTest, ResponseToAnOwnRequestStaysWhereItIsWritten) {
@@ -92,12 +98,22 @@ TEST_F(SipLinksTest, PeerThatCopiesABranchDoesNotGetTheResponse) {
   EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z1", kFirst), kFirst);
 }
 
-TEST_F(SipLinksTest, ResponseToAForgottenRequestStaysWithItsHost) {
+TEST_F(SipLinksTest, ResponseToAForgottenRequestReachesNoNeighbour) {
   for (size_t number = 0; number <= 2 * SipLinks::kMostRemembered; ++number) {
     sip_.OnGiven(kFirst, RequestWith(fmt::format("10.0.0.1;branch=z{}", number)));
   }
-  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z0", kFirst), kFirst);
-  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z0", kFar), kNowhere);
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=z0", kNeighbour), kNowhere);
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;rport=6001;branch=z0", kNeighbour), kFirst);
+}
+
+TEST_F(SipLinksTest, RequestsThatAreAnsweredDisplaceNoneThatIsOpen) {
+  sip_.OnInherited(kFirst, RequestWith("10.0.0.1;branch=ringing"));
+  for (size_t number = 0; number <= 2 * SipLinks::kMostRemembered; ++number) {
+    const std::string via = fmt::format("10.0.0.1;branch=z{}", number);
+    sip_.OnGiven(kNeighbour, RequestWith(via));
+    ASSERT_EQ(LinkOfResponse(via, kNeighbour), kNeighbour);
+  }
+  EXPECT_EQ(LinkOfResponse("10.0.0.1;branch=ringing", kNeighbour), kFirst);
 }
 
 TEST_F(SipLinksTest, ProgramWithoutAPredecessorIsLeftAlone) {

@@ -141,10 +141,15 @@ Replay::Treatment Replay::OnRequest(const Move& move, ByteView payload) {
     return each.asker == Party::kProgram && each.procedure == move.procedure &&
            (move.keys.empty() || move.keys == each.keys);
   };
+  // Only its gist shows which routing key an answer's context is for, and version 3.0.0 has recorded none.
   const uint64_t gist = GistOf(protocol_, payload);
+  const bool registers = protocol_ == Protocol::kM3ua && !RoutingKeysIn(payload).empty();
   const auto step = std::ranges::find_if(
-      left_, [&](const Step& each) { return is_alike(each) && (each.mark == gist || each.mark == 0); });
+      left_, [&](const Step& each) { return is_alike(each) && (each.mark == gist || (each.mark == 0 && !registers)); });
   if (step == left_.end()) return std::ranges::any_of(left_, is_alike) ? Treatment::kFailed : Treatment::kPass;
+  // The answers that are still to come are matched by their order.
+  const auto is_open = [&](const Step& each) { return is_alike(each) && each.from_peer.empty(); };
+  if (registers && is_open(*step) && std::any_of(left_.begin(), step, is_open)) return Treatment::kFailed;
   if (step->from_peer.empty()) {
     asked_again_.emplace_back(payload.begin(), payload.end());
   } else {

@@ -544,15 +544,23 @@ TEST_F(Succession, AnAspIsGivenTheAnswerToTheSameRegistrationOrNone) {
   EXPECT_EQ(replay.OnWritten(of_point_code(2, 300)), Treatment::kFailed);
 }
 
-// Fails with: gets the answer to another registration
-TEST_F(Succession, KnownBugRegistrationThatVersion3HasRecordedIsMatchedByWhatItAsks) {
+TEST_F(Succession, RegistrationThatVersion3HasRecordedIsNotGuessedAt) {
   Asks(kProgram, kUp, kUpAck);
   Asks(kProgram, Register({{1, 0}}), Results({{1, 7}}));
   constexpr size_t kAddedSince = 14 + 8 + 4 + 2 * 10;  // three records, the last with two marks
   const Bytes saved = transcript.Save();
   Replay replay(Transcript::Restore(ByteView(saved).first(saved.size() - kAddedSince)));
-  EXPECT_NE(replay.OnWritten(Register({{1, 0}, {2, 0}})), Treatment::kSwallow)
-      << "The ASP gets the answer to another registration.";
+  EXPECT_EQ(replay.OnWritten(kUp), Treatment::kSwallow);
+  EXPECT_EQ(replay.OnWritten(Register({{2, 0}})), Treatment::kFailed);
+}
+
+TEST_F(Succession, OpenRegistrationsGetTheirAnswersOnlyIfTheyAreAskedInTheSameOrder) {
+  const Bytes first = Register({{1, 0}}), second = Register({{2, 0}});
+  Says(kProgram, first);
+  Says(kProgram, second);
+  EXPECT_EQ(Replay(transcript).OnWritten(second), Treatment::kFailed);
+  Replay replay(transcript);
+  for (const Bytes& each : {first, second}) EXPECT_EQ(replay.OnWritten(each), Treatment::kSwallow);
 }
 
 TEST_F(Succession, NewNgSetupErasesTheOtherSidesUpdatesToo) {

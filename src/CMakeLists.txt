@@ -24,7 +24,7 @@ set_source_files_properties(host/version.cc PROPERTIES COMPILE_DEFINITIONS HITLE
 hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)
 hitless_embed_bpf(hitless_host host/packets/packet_ring.bpf.c hitless::host kRingProgram)
 
-hitless_layer(cli hitless_host hitless_aside CLI11::CLI11 PkgConfig::pcap)
+hitless_layer(cli hitless_host hitless_aside hitless_replay CLI11::CLI11 PkgConfig::pcap)
 set_source_files_properties(cli/main.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # Tests link the rest.
 # Only the program itself knows its commit, so a new one costs one small file and one link.
 add_custom_target(hitless_commit BYPRODUCTS commit.cc

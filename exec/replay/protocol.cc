@@ -2,7 +2,14 @@
 
 #include <algorithm>
 
+#include "replay/ran.h"
+
 namespace hitless::exec {
+namespace {
+
+constexpr uint16_t kM3uaPort = 2905, kS1apPort = 36412, kNgapPort = 38412;
+
+}  // namespace
 
 Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port,
                    Protocol known) {
@@ -14,7 +21,6 @@ Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_por
       61, 62, 64, 66, 67, 68, 69,  // XnAP, F1AP, E1AP, and those and NGAP under DTLS
       70, 71, 72, 73,              // E2AP, W1AP
   };
-  constexpr uint16_t kM3uaPort = 2905, kS1apPort = 36412, kNgapPort = 38412;
   for (const auto& [protocol, identifier] : kIdentifiers) {
     if (payload_protocol == identifier) return protocol;
   }
@@ -31,6 +37,15 @@ Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_por
   if (is_on(kM3uaPort) && opens(Protocol::kM3ua, NumberAt(message, 4, 4))) return Protocol::kM3ua;
   if (is_on(kS1apPort) && opens(Protocol::kS1ap, StatedSizeOfRan(message))) return Protocol::kS1ap;
   return is_on(kNgapPort) && opens(Protocol::kNgap, StatedSizeOfRan(message)) ? Protocol::kNgap : Protocol::kNone;
+}
+
+bool IsAboutUe(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port) {
+  const auto fits = [&](uint16_t port) {
+    return (port == one_port || port == other_port) && StatedSizeOfRan(message) == message.size();
+  };
+  const Protocol by_port = fits(kNgapPort) ? Protocol::kNgap : fits(kS1apPort) ? Protocol::kS1ap : Protocol::kNone;
+  const Protocol protocol = Recognize(message, payload_protocol, one_port, other_port, by_port);
+  return IsRan(protocol) && UeConnectionOf(protocol, message).role != UeConnection::Role::kNone;
 }
 
 bool IsSignaling(uint32_t payload_protocol) {

@@ -10,6 +10,7 @@
 #include "cli/retained.h"
 #include "host/system/secure_random.h"
 #include "mailbox/aside_queue.h"
+#include "replay/protocol.h"
 
 namespace hitless::cli {
 namespace {
@@ -286,6 +287,20 @@ Outcome ChangeMessages(const RemoteMailbox& mailbox, const std::string& verb,
                  entries.size(), done);
 }
 
+// Both ends give a UE's identifiers to another as soon as its connection or its association has ended.
+Outcome FeedMessages(const RemoteMailbox& mailbox, std::vector<RemoteMailbox::Entry> entries,
+                     const MailboxOptions& options) {
+  const size_t refused = std::erase_if(entries, [](const RemoteMailbox::Entry& entry) {
+    const aside::Item& item = entry.item;
+    return exec::IsAboutUe(item.payload, item.payload_protocol, item.peer_port, item.local_port);
+  });
+  const Outcome outcome = ChangeMessages(mailbox, "feed", entries, options);
+  if (!outcome.ok() || refused == 0) return outcome;
+  return absl::FailedPreconditionError(fmt::format(
+      "The messages about UEs stay set aside, {} in all, since their identifiers may now be other subscribers'.",
+      refused));
+}
+
 Outcome RunVerb(const host::Config& config, const Pair& pair, const std::string& verb, const MailboxOptions& options) {
   const bool only_reads = verb == "list" || verb == "export";
   if (!only_reads && verb != "import" && options.names.empty() && !options.all && !options.retained)
@@ -300,6 +315,7 @@ Outcome RunVerb(const host::Config& config, const Pair& pair, const std::string&
   if (verb == "feed" && !options.force) AwaitEndOfReaders(pair, options.application);
   const auto entries = mailbox->Read(options.waiting || verb == "skip", options.names);
   if (!entries.ok()) return entries.status();
+  if (verb == "feed") return FeedMessages(*mailbox, *entries, options);
   if (!only_reads) return ChangeMessages(*mailbox, verb, *entries, options);
   return verb == "list" ? PrintMessages(*entries, /*waiting=*/true) : ExportMessages(*entries);
 }

@@ -108,9 +108,6 @@ void Stack::OnEvent(client::Event event) {
                    news.reachable ? Log("The gateway can be reached again.")
                                   : Log("No gateway can be reached: {}.", news.reason);
                  },
-                 [&](const client::WalResumed&) {
-                   Log("The gateway has restarted from its disk, which may have lacked the last moments.");
-                 },
                  [&](const client::SpoolWaits& waits) { Log("{}", waits.reason); },
                  [&](const client::Spooled&) { context_.aside.OnSpooled(); }, [](const auto&) {}},
       event.what);

@@ -24,11 +24,7 @@ Each came from taking a timer, or the order of one stream, for more than it show
 - **That a probe's answer is ours.** The random test's seed 102 had a predecessor's probe answered first. Open probes are now counted in the checkpoint, as Resets are.
 - **That the same timer would do for several associations.** In seed 119 a delayed packet made a paused node seem to speak. Those probes now have no substitute, and an association that leaves one unanswered for 30 s ends.
 - **That undecided messages could wait for a silent node.** The simulator's proxy then never came to rest, in 7 of 200 seeds. What has come before the probe is void in any case, and is now voided at once.
-
-## What no design can tell
-
-A node that answers neither the Reset nor the probe, and goes on opening connections, may never read them or may read them later. The first must be served, and the second must not.
-We serve it 6 s after the Reset at the earliest. If it then acknowledges, the association ends, but downlink that is already in its socket may reach another subscriber.
+- **That no design can tell** a node that will never answer from one that has yet to read. We served both after 6 s, until [a probe was found](bug-radio-node-served-before-it-has-read.md) that UERANSIM answers. That replaced the second way to count as deaf.
 
 ## Evidence
 

@@ -240,9 +240,18 @@ Bytes UpdateOfNothing(Protocol protocol, bool is_from_node) {
   return Encode(is_from_node ? numbers.nodes_update : numbers.cores_update, {});
 }
 
+// It lists the TNL association with 0.0.0.0 as one to update, and gives that neither a usage nor a weight (TS 38.413,
+// 9.2.6.7). UERANSIM rejects this, whereas it fails to encode its acknowledgement of an empty update.
+Bytes UpdateOfNoAssociation() {
+  constexpr uint8_t kAssociationsToUpdate = 8;
+  return Encode(kNgap.cores_update, {{kAssociationsToUpdate, kIgnore, {0x00, 0x03, 0xe0, 0, 0, 0, 0}}});
+}
+
 bool IsUpdateOfNothing(Protocol protocol, ByteView message) {
-  constexpr size_t kSize = 7;
-  if (!IsRan(protocol) || message.size() != kSize) return false;
+  constexpr size_t kEmpty = 7, kOfNoAssociation = 18;
+  if (protocol == Protocol::kNgap && message.size() == kOfNoAssociation)
+    return std::ranges::equal(message, UpdateOfNoAssociation());
+  if (!IsRan(protocol) || message.size() != kEmpty) return false;
   return std::ranges::equal(message, UpdateOfNothing(protocol, message[1] == NumbersOf(protocol).nodes_update));
 }
 

@@ -19,7 +19,8 @@ std::optional<Bytes> ReleaseOf(Protocol protocol, const UeConnection& connection
 Bytes ResetOfAll(Protocol protocol);
 // A Configuration Update without elements, of a radio node or of a core. It changes nothing, and must be answered.
 Bytes UpdateOfNothing(Protocol protocol, bool is_from_node);
-bool IsUpdateOfNothing(Protocol protocol, ByteView message);
+Bytes UpdateOfNoAssociation();  // An AMF's. It changes nothing either, and more nodes answer it.
+bool IsUpdateOfNothing(Protocol protocol, ByteView message);  // either of those
 bool AnswersUpdate(const Move& move);
 Bytes OverloadStop(Protocol protocol);
 uint32_t PayloadProtocolOfRan(Protocol protocol);

@@ -21,6 +21,10 @@ bool Reset::Advance(std::span<Reset* const> node) {
   const auto round_of = [](const Reset* each) { return each->progress_.round; };
   std::vector<Reset*> last(node.begin(), node.end());
   if (last.empty()) return false;
+  if (std::ranges::any_of(node, [](const Reset* each) { return each->failure_ && each->is_open(); })) {
+    for (Reset* const each : node) each->OnOpenOneEnded();
+    return false;
+  }
   const Round round = round_of(std::ranges::min(last, {}, round_of));
   std::erase_if(last, [&](const Reset* each) { return round_of(each) != round; });
   Reset& first = *last.front();
@@ -42,6 +46,10 @@ bool Reset::Advance(std::span<Reset* const> node) {
     round == Round::kMark ? each->Finish() : each->Enter(next, node.size() == 1);
   }
   return true;
+}
+
+void Reset::OnOpenOneEnded() {
+  if (is_awaited() && !failure_) failure_ = "is of a radio node that has lost another association amid the Reset";
 }
 
 void Reset::Enter(Round round, bool is_alone) {
@@ -67,7 +75,9 @@ void Reset::SendReset() {
 void Reset::SendProbe(Wait wait) {
   ++progress_.probes_owed;
   if (wait == Wait::kAnswer) progress_.has_reached = false;
-  due_.push_back({UpdateOfNothing(protocol_, is_from_node_), PayloadProtocolOfRan(protocol_)});
+  const bool may_be_deaf = wait == Wait::kAnswerAfterReset && protocol_ == Protocol::kNgap && !is_from_node_;
+  due_.push_back({may_be_deaf ? UpdateOfNoAssociation() : UpdateOfNothing(protocol_, is_from_node_),
+                  PayloadProtocolOfRan(protocol_)});
   Await(wait);
 }
 
@@ -88,8 +98,8 @@ bool Reset::holds_replay() const {
   return is_from_node_ || !is_last || (!progress_.has_reached && progress_.wait != Wait::kOthers);
 }
 
-// A node that is paused or cut off is silent too. So a probe counts as ignored only when the node has spoken since, and
-// has then had its time.
+// A node that is paused or cut off is silent too. So the probe behind a Reset is overdue only when the node has spoken
+// since, and has then had its time.
 Instant Reset::Step(Instant now, bool is_held_up, Inspection inspect, Transcript& transcript) {
   if (!is_awaited() || progress_.wait == Wait::kOthers || has_due()) return kNever;
   if (!progress_.has_reached) {
@@ -134,9 +144,6 @@ void Reset::OnOverdue(Transcript& transcript) {
       transcript.ForgetOpenResets();
       progress_.is_deaf = !progress_.is_acknowledged;
       if (progress_.is_acknowledged) owed_ = 0;
-      break;
-    case Wait::kAnswerAfterReset:
-      progress_.is_deaf = true;
       break;
     default:
       failure_ = "has not answered the Configuration Update that goes with a Reset";
@@ -188,10 +195,10 @@ void Reset::OnAnswer(uint64_t tsn) {
   is_changed_ = true;
   progress_.last_answer = tsn;
   if (--progress_.probes_owed != 0 || !is_awaited()) return;
-  if (progress_.wait == Wait::kAnswerAfterReset) Await(Wait::kLateAcknowledgement);
-  if (progress_.wait != Wait::kAnswer) return;
-  progress_.old_through = std::max(progress_.old_through, tsn);
-  Await(Wait::kOthers);
+  const bool is_after_reset = progress_.wait == Wait::kAnswerAfterReset;
+  if (!is_after_reset && progress_.wait != Wait::kAnswer) return;
+  if (!is_after_reset || !progress_.is_acknowledged) progress_.old_through = std::max(progress_.old_through, tsn);
+  Await(is_after_reset ? Wait::kLateAcknowledgement : Wait::kOthers);
 }
 
 bool Reset::IsUndecided(ByteView payload, uint64_t tsn) const {

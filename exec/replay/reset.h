@@ -21,8 +21,11 @@ namespace hitless::exec {
 // through the same *rounds* together. A *probe* marks a place in the stream of the others: it is a Configuration Update
 // that changes nothing, and its answer shows that the node has read all that came before it.
 //
-// Some radio nodes ignore a Reset. For those, only the connections that are opened in the new program's sight count,
-// and each other one is released when the node next uses it.
+// An association that we end may still have unread messages at the node, so it takes the node's others with it.
+//
+// Some radio nodes ignore a Reset. Only the answer to a probe behind it tells them from one that has yet to read it, so
+// without that answer the association ends. For those that give it, only the connections that are opened in the new
+// program's sight count, and each other one is released when the node next uses it.
 class Reset {
  public:
   // 3GPP names no time. This is longer than a takeover, and well within the 15 s after which a UE tries again. It
@@ -93,6 +96,8 @@ class Reset {
 
   // Takes one node's awaited Resets into their next round, if all are through the last. Returns whether it has.
   static bool Advance(std::span<Reset* const> node);
+  // Another association of its node has ended while that `is_open`.
+  void OnOpenOneEnded();
   // Returns when it is next due, though nothing comes. Time in which we are `held_up` is not the peer's.
   Instant Step(Instant now, bool is_held_up, Inspection inspect, Transcript& transcript);
   // What is to be sent to the peer now.
@@ -109,6 +114,9 @@ class Reset {
   bool TakeChanged() { return std::exchange(is_changed_, false); }
 
   bool is_awaited() const { return stage_ == Stage::kAwaited; }
+  // The node may have yet to read the Reset, or a predecessor's send.
+  bool is_open() const { return is_awaited() && progress_.round != Round::kMark; }
+  bool is_unacknowledged() const { return owed_ != 0; }
   bool is_ignored() const { return stage_ == Stage::kIgnored; }
   bool is_flushing() const { return is_awaited() && progress_.round == Round::kFlush; }
   bool has_due() const { return !due_.empty(); }

@@ -7,6 +7,13 @@ namespace {
 
 constexpr Duration kLookForEndOfReset = 50ms;  // of an association, which its node then no longer waits for
 
+// A node that has ended an association itself has done with the predecessor's sends on it.
+bool LeavesUnread(const Association* association) {
+  if (!association->is_ending() || !association->reset->is_open()) return false;
+  const bool is_ended_by_us = !association->down || association->transcript.parting().ending != Ending::kNone;
+  return is_ended_by_us || association->reset->is_unacknowledged();
+}
+
 }  // namespace
 
 // A Reset ends the UE connections, and a replay has the opening. Neither makes up for another message, such as a
@@ -157,6 +164,12 @@ std::optional<bool> Resets::IsConfirmed(Association& association, Commits::Mark 
 // Takes its node through all the rounds that are over.
 void Resets::Advance(Association& association) {
   const std::vector<Association*> node = NodeOf(association);
+  if (std::ranges::any_of(node, LeavesUnread)) {
+    for (Association* const each : node) {
+      if (!each->is_ending()) each->reset->OnOpenOneEnded();
+    }
+    return;
+  }
   for (bool has_advanced = true; has_advanced;) {
     std::vector<Reset*> resets;
     for (Association* const each : node) {

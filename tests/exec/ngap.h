@@ -25,5 +25,6 @@ inline Bytes About(uint8_t ue, uint8_t procedure = kUplink) { return Pdu(0, proc
 
 inline const Bytes kAcknowledgement = Pdu(1, kReset);
 inline const Bytes kProbe = Pdu(0, kCoresUpdate), kProbesAnswer = Pdu(1, kCoresUpdate);
+inline const Bytes kLateProbe = UpdateOfNoAssociation();
 
 }  // namespace hitless::exec

@@ -77,7 +77,14 @@ class Network {
  public:
   explicit Network(uint32_t seed)
       : random_(seed), paths_(1 + seed % 3), acknowledges_(seed % 5 != 0), answers_probes_(seed % 30 != 0) {
+    Connect();
+  }
+
+  void Connect() {
+    nodes_ues_.clear();
+    cores_ues_.clear();
     for (Path& path : paths_) {
+      path = {};
       const uint8_t procedure = &path == paths_.data() ? kSetup : kNodesUpdate;
       path.transcript.Observe(kNgap, Party::kPeer, Pdu(0, procedure, {{27, {1}}}), 60, 0);
       path.transcript.Observe(kNgap, Party::kProgram, Pdu(1, procedure), 60, 0);
@@ -88,6 +95,7 @@ class Network {
     for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) {
       StepNode();
       StepCore();
+      if (std::ranges::any_of(paths_, [](const Path& each) { return each.reset && each.reset->failure(); })) Connect();
     }
   }
 
@@ -113,6 +121,7 @@ class Network {
   }
 
   void PauseNode(Duration duration) { node_runs_at_ = now_ + duration; }
+  void StopReading(Duration duration) { paths_.front().node_reads_at = now_ + duration; }
   Duration Draw(Duration most) { return most * (random_() % 1000) / 1000; }
   bool Happens(uint32_t once_in) { return random_() % once_in == 0; }
   size_t TakeServed() { return std::exchange(served_, 0); }
@@ -146,7 +155,7 @@ class Network {
 
   void ReadAtNode(size_t index, const Bytes& message) {
     Channel& up = paths_[index].up;
-    if (message == kProbe && answers_probes_) Send(up, kProbesAnswer, 0);
+    if (message == kLateProbe || (message == kProbe && answers_probes_)) Send(up, kProbesAnswer, 0);
     if (message[1] == kReset && acknowledges_) {
       nodes_ues_.clear();
       Send(up, kAcknowledgement, 0);
@@ -208,7 +217,7 @@ class Network {
   std::mt19937 random_;
   std::vector<Path> paths_;
   bool acknowledges_;
-  bool answers_probes_;
+  bool answers_probes_;  // the empty ones
   Instant now_{1s};
   Instant node_runs_at_;
   std::map<uint8_t, Ue> nodes_ues_, cores_ues_;
@@ -222,6 +231,7 @@ TEST(RandomSuccessions, GiveNoSubscriberTheMessageOfAnotherAndServeNewOnes) {
     Network network(seed);
     for (int succession = 0; succession < 5; ++succession) {
       network.Run(network.Draw(network.Happens(2) ? 1s : 6s));
+      if (network.Happens(5)) network.StopReading(network.Draw(12s));
       network.Succeed();
       network.Run(network.Draw(500ms));
       if (network.Happens(3)) network.PauseNode(network.Draw(12s));

@@ -55,7 +55,7 @@ class ResetTest : public ::testing::Test {
     return Admits(message, tsn);
   }
   void Ignore() {
-    ASSERT_EQ(Run(4s), Messages{kProbe});
+    ASSERT_EQ(Run(4s), Messages{kLateProbe});
     Arrive(kProbesAnswer, 9);
     Run(1s);
     ASSERT_TRUE(reset->is_ignored());
@@ -100,14 +100,17 @@ TEST_F(ResetTest, ANodeThatIsPausedIsNotTakenToIgnoreIt) {
   EXPECT_TRUE(Passes(kProbesAnswer, 14)) << "That one is the program's.";
 }
 
-TEST_F(ResetTest, ANodeThatAnswersNothingIsServedButNotWhatHasWaitedForTheReset) {
+TEST_F(ResetTest, ANodeThatIgnoresItIsServedFromItsAnswerToTheProbeOn) {
   Succeed();
   Arrive(Opening(1), 10);
   Run(4s);
   Arrive(Opening(2), 11);
-  Run(4s);
+  Arrive(Pdu(2, kCoresUpdate), 12);
+  Arrive(Opening(3), 13);
+  Run(1s);
   EXPECT_FALSE(Admits(Opening(1), 10));
-  EXPECT_TRUE(Admits(Opening(2), 11));
+  EXPECT_FALSE(Admits(Opening(2), 11));
+  EXPECT_TRUE(Admits(Opening(3), 13));
 }
 
 TEST_F(ResetTest, AnAcknowledgementThatEndsConnectionsOfTheProgramEndsTheAssociation) {
@@ -119,13 +122,29 @@ TEST_F(ResetTest, AnAcknowledgementThatEndsConnectionsOfTheProgramEndsTheAssocia
   EXPECT_TRUE(reset->failure());
 }
 
-// Fails with: is served before it has read the Reset
-TEST_F(ResetTest, KnownBugNodeThatSendsForLongWithoutReadingIsNotTakenToIgnoreIt) {
+TEST_F(ResetTest, NodeThatSendsForLongWithoutReadingIsNotTakenToIgnoreIt) {
   Succeed();
   Run(4s);
   Arrive(Opening(1), 10);
   Run(4s);
-  EXPECT_FALSE(Admits(Opening(1), 10)) << "The node is served before it has read the Reset.";
+  EXPECT_FALSE(Admits(Opening(1), 10));
+  EXPECT_TRUE(reset->failure());
+}
+
+TEST_F(ResetTest, AnAssociationThatFailsWithTheResetUnreadTakesItsNodesOthersWithIt) {
+  Transcript others = transcript;
+  Reset other(kNgap, others);
+  reset.emplace(kNgap, transcript);
+  for (; !other.failure(); now += 10ms) {
+    for (Reset* const each : {&*reset, &other}) {
+      each->Step(
+          now, /*is_held_up=*/false, [] { return std::optional(true); }, others);
+    }
+    Reset::Advance(std::array{&*reset, &other});
+    other.TakeDue();
+    if (!reset->TakeDue().empty()) reset->OnArrival(kProbesAnswer, kFirstTsn + 10);
+  }
+  EXPECT_TRUE(reset->failure());
 }
 
 TEST_F(ResetTest, AResetThatWasNeverAnsweredDoesNotCountForEver) {
@@ -134,7 +153,7 @@ TEST_F(ResetTest, AResetThatWasNeverAnsweredDoesNotCountForEver) {
   Arrive(Opening(1), 10);
   Arrive(kAcknowledgement, 11);
   Arrive(Opening(1), 12);
-  EXPECT_EQ(Run(600ms), Messages{kProbe});
+  EXPECT_EQ(Run(600ms), Messages{kLateProbe});
   Arrive(kProbesAnswer, 13);
   Run(600ms);
   EXPECT_FALSE(Admits(Opening(1), 10));

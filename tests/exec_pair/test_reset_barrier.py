@@ -1,12 +1,16 @@
 """A Reset is a barrier for the whole radio node, and nothing is dropped that it does not end."""
 
+import dataclasses
+import json
+import subprocess
+
 import hitless
 import pytest
 from aside import Aside
-from lab import BY_CALL, Peer, eventually
-from test_resets import NGAP, Node, Run, pdu, reads_through
+from lab import BY_CALL, PEER, Peer, eventually
+from test_resets import NGAP, Node, Run, has_shut_down, pdu, reads_through
 
-PROBE = pdu(0, 0)
+PROBE, LATE_PROBE = pdu(0, 0), bytes.fromhex("0000000e000001000840070003e000000000")
 SETUP, JOINING = pdu(0, 21, (27, b"node")), pdu(0, 35, (27, b"node"))
 CORE = """
 ours = listening(kind=socket.SOCK_SEQPACKET)
@@ -17,18 +21,44 @@ while True:
 """
 
 
-@pytest.mark.parametrize("answers_probe", [True, False])
+@pytest.mark.parametrize("answer", [pdu(1, 0), pdu(2, 0)], ids=["acknowledgement", "failure"])
 def test_a_node_that_ignores_the_reset_is_served_and_has_its_old_ues_released(
-    run: Run, peer: Peer, port: int, answers_probe: bool
+    run: Run, peer: Peer, port: int, answer: bytes
 ) -> None:
     node = Node(run, peer, port, NGAP)
     node.first.stop()
     second = run(NGAP.core)
     node.send(NGAP.opening(3))
-    assert peer.await_messages(3)[1:] == [NGAP.reset, PROBE]
-    node.send(*[pdu(1, 0)] * answers_probe, NGAP.about(1), NGAP.opening(2), NGAP.about(2))
+    assert peer.await_messages(3)[1:] == [NGAP.reset, LATE_PROBE]
+    node.send(answer, NGAP.about(1), NGAP.opening(2), NGAP.about(2))
     assert reads_through(second, NGAP.about(2)) == [pdu(0, 21), NGAP.opening(2), NGAP.about(2)]
     assert peer.await_messages(4)[3] == bytes.fromhex("002900100000020072000400010001000f40018a")
+
+
+def test_a_node_that_sends_on_without_reading_the_reset_is_not_served(run: Run, peer: Peer, port: int) -> None:
+    node = Node(run, peer, port, NGAP)
+    node.first.stop()
+    second = run(NGAP.core)
+    peer.await_last(NGAP.reset)
+    peer.await_messages(3)
+    node.send(NGAP.opening(1))
+    assert has_shut_down(peer) and NGAP.opening(1).hex() not in second.said("read")
+
+
+def test_an_association_that_ends_with_the_reset_open_ends_its_nodes_other(run: Run, peer: Peer, port: int) -> None:
+    first, one, other = run(CORE, "--replay", "ngap"), peer.connect(port), peer.connect(port)
+    for count, (link, message) in enumerate([(one, SETUP), (other, JOINING)], 1):
+        peer.send(link, message)
+        peer.await_messages(count)
+    first.stop()
+    run(CORE, "--replay", "ngap")
+    peer.await_messages(4)
+    for link in one, other:
+        peer.send(link, pdu(1, 0))
+    eventually(lambda: NGAP.reset in peer.got(other))
+    peer.client.abort(other)
+    eventually(lambda: peer.of(hitless.Down, one) or NGAP.reset in peer.got(one))
+    assert NGAP.reset not in peer.got(one)
 
 
 def test_a_node_with_two_associations_is_reset_as_one(run: Run, peer: Peer, port: int) -> None:
@@ -74,9 +104,9 @@ def test_an_association_joins_its_node_only_behind_the_reset(run: Run, peer: Pee
 def test_a_message_about_a_ue_that_is_fed_back_after_a_reset_stays_listed(
     run: Run, peer: Peer, port: int, aside: Aside
 ) -> None:
-    node = Node(run, peer, port, NGAP)
+    node = Node(run, peer, port, dataclasses.replace(NGAP, identifier=0), "--replay", "ngap")  # `feed` cannot tell.
     node.first.stop()
-    second = run(NGAP.core, "--retain-for", "0")
+    second = run(NGAP.core, "--retain-for", "0", "--replay", "ngap")
     peer.await_messages(2)
     node.send(NGAP.opening(1), NGAP.acknowledgement, NGAP.opening(2))
     reads_through(second, NGAP.opening(2))
@@ -84,6 +114,23 @@ def test_a_message_about_a_ue_that_is_fed_back_after_a_reset_stays_listed(
     aside.command("feed", "--all")
     eventually(lambda: "is not fed back" in second.log())
     assert aside.await_payloads(1) == [NGAP.opening(1)] and NGAP.opening(1).hex() not in second.said("read")
+
+
+@pytest.mark.parametrize("reason", ["unsent", "unread"])
+def test_a_message_about_a_ue_is_not_fed_to_a_later_association(
+    run: Run, peer: Peer, port: int, aside: Aside, reason: str
+) -> None:
+    first, link, of_no_ue = run(NGAP.core), peer.connect(port, 20000), pdu(0, 24)
+    peer.send(link, SETUP, payload_protocol=NGAP.identifier)
+    peer.await_messages(1)
+    item = dict(reason=reason, peer_address=PEER, peer_port=20000, local_port=port, payload_protocol=NGAP.identifier)
+    item |= dict(time=0, stream=0, unordered=False)
+    lines = [json.dumps(item | dict(name=each.hex(), payload=each.hex())) for each in (NGAP.about(1), of_no_ue)]
+    aside.command("import", input="\n".join(lines))
+    with pytest.raises(subprocess.CalledProcessError):
+        aside.command("feed", "--all")
+    delivered = peer.await_last(of_no_ue) if reason == "unsent" else reads_through(first, of_no_ue)
+    assert delivered[1:] == [of_no_ue] and aside.payloads() == [NGAP.about(1)]
 
 
 def test_a_predecessors_overload_is_ended_once_and_behind_the_reset(run: Run, peer: Peer, port: int) -> None:

@@ -12,7 +12,7 @@ constexpr std::array<uint32_t, 4> kPayloadProtocols = {4242, 3, 46, 60};
 constexpr std::array<uint16_t, 2> kM3uaOpens = {0x0301, 0x0401}, kM3uaAccepts = {0x0304, 0x0403};
 constexpr uint16_t kM3uaData = 0x0101, kM3uaBeat = 0x0303;
 constexpr uint32_t kCapabilitiesExchange = 257, kCreditControl = 272, kRequestFlag = 0x80, kRepeatedFlag = 0x10;
-constexpr uint8_t kNgSetup = 21, kNgReset = 20, kUplinkNas = 46, kOutcome = 0x20;
+constexpr uint8_t kNgSetup = 21, kNgReset = 20, kCoresUpdate = 0, kUplinkNas = 46, kOutcome = 0x20, kFailure = 0x40;
 
 Bytes BodyOf(const Saying& saying, size_t padding) {
   Bytes body = Letter{.number = saying.number, .size = Letter::kMinSize + padding / 4 * 4}.Payload();
@@ -50,6 +50,7 @@ Bytes SayInDiameter(const Saying& saying, ByteView body) {
 
 Bytes SayInNgap(const Saying& saying) {
   constexpr uint8_t kCoresId = 10, kNodesId = 85, kNasPdu = 38;
+  if (saying.kind == Kind::kUpdateFailure) return {kFailure, kCoresUpdate, 0, 3, 0, 0, 0};
   if (saying.kind != Kind::kData) {
     const bool asks = saying.kind == Kind::kOpens || saying.kind == Kind::kReset;
     return {asks ? uint8_t{0} : kOutcome, saying.kind <= Kind::kAccepts ? kNgSetup : kNgReset, 0, 3, 0, 0, 0};
@@ -94,6 +95,7 @@ Saying Understand(Dialect dialect, ByteView payload) {
   } else if (dialect == Dialect::kNgap && payload[1] != kUplinkNas) {
     const bool asks = payload[0] == 0;
     if (payload[1] == kNgSetup) return {asks ? Kind::kOpens : Kind::kAccepts};
+    if (payload[1] == kCoresUpdate) return {asks ? Kind::kUpdate : Kind::kUpdateFailure};
     if (payload[1] != kNgReset) return {Kind::kRelease};
     return {asks ? Kind::kReset : Kind::kResetAcknowledge};
   }

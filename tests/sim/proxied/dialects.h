@@ -9,7 +9,18 @@ enum class Dialect : uint8_t { kPlain, kM3ua, kDiameter, kNgap };
 
 // What a message means. Each but those of an opening or a Reset ends in the number of its letter.
 struct Saying {
-  enum class Kind : uint8_t { kOpens, kAccepts, kData, kAnswer, kReset, kResetAcknowledge, kRelease, kBeat };
+  enum class Kind : uint8_t {
+    kOpens,
+    kAccepts,
+    kData,
+    kAnswer,
+    kReset,
+    kResetAcknowledge,
+    kRelease,
+    kBeat,
+    kUpdate,
+    kUpdateFailure
+  };
 
   Kind kind = Kind::kData;
   uint32_t number = 0;   // of the letter, or of the step of the opening

@@ -111,6 +111,7 @@ void Speaker::Read(const Saying& saying) {
   if (saying.kind == kAccepts && saying.number + 1 < StepsOfOpening(own.dialect)) Send({kOpens, saying.number + 1});
   if (saying.kind == kData && own.is_backends && own.dialect == Dialect::kDiameter)
     Send({.kind = kAnswer, .request = saying.number});
+  if (saying.kind == kUpdate) Send({kUpdateFailure});  // as UERANSIM does, which ignores Resets
   if (saying.kind != kReset || ignores_resets) return;
   run_.Count("proxy: Reset acknowledged");
   ++own.resets;

@@ -21,10 +21,21 @@ A rejection that may be a copy now ends nothing (`Nat.LateCopyOfARejectionEndsNo
 
 ## What is left
 
-A second outside test found these, which the code before the fix has too. The first is open: `NatWithStaleTags.KnownBug*` scripts its likely cause.
+A second outside test found these, which the code before the fix has too.
 
 - Without adoption, the crash of the dialled machine stalled a reopened association that had been quiet for 14 s, for up to 66 s. The NAT had probably forgotten the second path, which we probe only every 30 s.
 - After a switchover, a carrier peer aborted 0.5 to 2.5% of its closes, against 8% before the fix. In one capture our DATA had gone back to the bad path, and four SHUTDOWNs on the sound one did not move it.
+
+## The quiet path
+
+An association that closes on a path leaves Linux's tracking in the state `CLOSED`, and only a handshake leaves that state. Every packet renews it, for 10 s. Once it has expired, only a heartbeat of the peer's opens the path again.
+
+**Fix.** Over IP and without adoption, every path that works and did not carry the handshake gets a heartbeat at least every 7 s. We cannot tell which associations had such a predecessor, since that may have been another lineage's.
+These heartbeats forgive no loss, and a path that passes only heartbeats gets none of them. That one is better forgotten.
+
+**Cost.** At the rated load, 300 heartbeats a second in place of 70. With adoption or shadowing, and over UDP, nothing changes.
+
+**Test.** `NatWithStaleTags.QuietSecondPathIsKeptOpen`.
 
 ## The close
 

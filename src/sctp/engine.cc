@@ -217,6 +217,7 @@ void Engine::SetMateServes(Instant now, bool serves) {
   Common& common = parts_->common;
   if (serves == (common.mate_serves_since != kNever)) return;
   common.mate_serves_since = serves ? now : kNever;
+  if (serves) common.mates_stays = common.mates_stays % UINT8_MAX + 1;
   if (!serves) common.mate_left_at = now;
   parts_->OnMatesAddressMoved(now);
 }

@@ -198,10 +198,15 @@ TEST_F(NatWithStaleTags, DataLeavesAPathThatAnswersOnlyHeartbeats) {
 
 // If an earlier association closed on that path, the NAT forgets it after 10 s of quiet, and only the peer can reopen
 // it.
-// Fails with: the NAT forgets the path
-TEST_F(NatWithStaleTags, KnownBugQuietSecondPathIsKeptOpen) {
-  gateway.Advance(8s);
-  EXPECT_FALSE(peer.Take(kHeartbeat).empty()) << "the NAT forgets the path";
+TEST_F(NatWithStaleTags, QuietSecondPathIsKeptOpen) {
+  Instant used_at = gateway.now();
+  for (int step = 0; step < 1200; ++step, gateway.Advance(100ms)) {
+    peer.AnswerEveryHeartbeat([&](const Route& route) {
+      if (route.local == kSideB) used_at = gateway.now();
+      return true;
+    });
+    ASSERT_LT(gateway.now(), used_at + 8s) << "the NAT forgets the path";
+  }
 }
 
 TEST_F(NatWithStaleTags, DataFollowsARepeatedShutdownToThePathOfTheHandshake) {

@@ -61,6 +61,32 @@ TEST_F(SackPath, IsOurOwnOnceMoreWhenTheMateLeaves) {
   EXPECT_EQ(peer.LastPacketWith(kSack).route.local, kSideA);
 }
 
+TEST_F(SackPath, IsTakenOnceMoreIfWeAdoptTheAddressOfAMateThatHadTheLast) {
+  ConnectBesideMate(/*answers_mate=*/true);
+  gateway.engine().SetMateSendsSacks(true);
+  peer.route.local = kSideB;
+  peer.Send(peer.Data(2, "x"), Arrival::kRelayed);
+  gateway.Advance(20ms);
+  ASSERT_EQ(peer.Take(kSack), Lines{"SACK 2"});
+  ASSERT_EQ(peer.LastPacketWith(kSack).route.local, kSideB);
+  gateway.engine().SetMateServes(gateway.now(), false);
+  gateway.engine().SetHoldsMatesAddress(gateway.now(), true);
+  gateway.Advance(10ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 2"});
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.Advance(10ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{});
+}
+
+TEST_F(SackPath, IsTakenOnceMoreIfTheMateWasAwayForOnlyAMoment) {
+  ConnectBesideMate(/*answers_mate=*/true);
+  gateway.engine().SetMateSendsSacks(true);
+  ASSERT_EQ(SourceOfSackFor(2), kSideB);
+  for (const bool serves : {false, true}) gateway.engine().SetMateServes(gateway.now(), serves);
+  gateway.Advance(10ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 2"});
+}
+
 TEST_F(SackPath, IsThatOfDataWhichLeavesWithIt) {
   ConnectBesideMate(/*answers_mate=*/true);
   gateway.engine().ExtendSackDelay(15ms);

@@ -22,6 +22,7 @@ struct Common {
   uint32_t changes = 0;  // to the configuration and to the mate's service, which concern every association
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
   Instant mate_left_at = started;
+  uint8_t mates_stays = 0;                    // how often it has begun to serve; wraps to 1
   bool mate_sends_sacks = false;              // see Engine::SetMateSendsSacks
   bool holds_mates_address = false;           // this machine has adopted it, or shadows it
   Instant mates_address_moved_at = kLongAgo;  // when it last came into use on either machine

@@ -73,12 +73,24 @@ bool Heartbeats::HasQuestionsForMate() const {
   });
 }
 
+// Linux's connection tracking keeps a path for only 10 s of quiet if an earlier association has closed on it, and no
+// handshake has followed there. The peer's DATA does not reopen it. Where addresses move, nothing hangs on such a path.
+bool Heartbeats::MayBeForgotten(const Path& path) const {
+  return tcb_.identity.transport == Transport::kIp && path.local != 0 && !context_.startup.addresses_move &&
+         HasWorked(tcb_, path) && path.errors == 0 && !path.may_pass_only_heartbeats();
+}
+
 // The heartbeats of many associations fall due at the same moments, so that they share a turn and a system call.
 void Heartbeats::PlanNext(Path& path) {
   constexpr Duration kBetweenRounds = 25ms;
-  const Duration rto = paths_.DestinationOf(path).rto.value();
+  constexpr Duration kWellWithinTracking = 7s;
+  path.is_kept_open = MayBeForgotten(path);
+  Duration rto = paths_.DestinationOf(path).rto.value();
+  if (path.is_kept_open) rto = std::min<Duration>(rto, 2s);
   const Duration jitter(context_.random.Next() % static_cast<uint64_t>(rto.count()));
-  const Instant earliest = context_.now + std::clamp<Duration>(tcb_.group.heartbeat_interval, 0s, 24h) + rto / 2;
+  Duration interval = std::clamp<Duration>(tcb_.group.heartbeat_interval, 0s, 24h) + rto / 2;
+  if (path.is_kept_open) interval = std::min(interval, kWellWithinTracking - rto);
+  const Instant earliest = context_.now + interval;
   const Instant drawn = earliest + jitter;
   const Instant round = drawn - (drawn - context_.started) % kBetweenRounds;
   path.heartbeat_at = round >= earliest ? round : std::min(round + kBetweenRounds, earliest + rto);
@@ -87,8 +99,8 @@ void Heartbeats::PlanNext(Path& path) {
 bool Heartbeats::IsDue(Path& path) {
   using enum Path::Suspicion;
   const bool its_turn = path.heartbeat_at <= context_.now;
-  if (its_turn || path.heartbeat_at == kNever) PlanNext(path);
-  if (its_turn && path.other_losses > 0) --path.other_losses;
+  if (its_turn && !path.is_kept_open && path.other_losses > 0) --path.other_losses;
+  if (its_turn || path.heartbeat_at == kNever || path.is_kept_open != MayBeForgotten(path)) PlanNext(path);
   if (IsAnnouncementDue(path)) return true;
   if (!its_turn && path.suspicion == kNone && path.errors == 0 && HasWorked(tcb_, path)) return false;
   const Path::Suspicion suspicion = path.suspicion;
@@ -110,7 +122,7 @@ bool Heartbeats::IsDue(Path& path) {
   if (suspicion == kWorthAsking) return true;
   if (path.heartbeat_lost_at != kNever) return false;
   const bool idle = !carried_data || context_.now - destination.last_data_at >= tcb_.group.heartbeat_interval;
-  return IsInDoubt(path) || (its_turn && (idle || paths_.StateOf(path) != PathState::kActive));
+  return IsInDoubt(path) || (its_turn && (idle || path.is_kept_open || paths_.StateOf(path) != PathState::kActive));
 }
 
 void Heartbeats::ExpireTimers() {

@@ -39,6 +39,7 @@ class Heartbeats {
   bool MayBeShutOut(const Path& path) const;
   Instant AnnouncementAt(const Path& path) const;
   bool IsAnnouncementDue(const Path& path) const;
+  bool MayBeForgotten(const Path& path) const;
   bool IsDue(Path& path);
   void PlanNext(Path& path);
   void Send(Bundler& bundler, Path& path);

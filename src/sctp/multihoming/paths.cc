@@ -79,9 +79,10 @@ bool Paths::FollowAddresses() {
     });
     // What a predecessor could not reach, we may.
     const auto suspicion = destination.errors > 0 ? Path::Suspicion::kWorthAsking : Path::Suspicion::kNone;
-    Path& path = paths_.emplace_back(
-        known == old_paths.end() ? Path{ends, suspicion, destination.errors > 0, /*other_losses=*/0, destination.errors}
-                                 : *known);
+    Path& path =
+        paths_.emplace_back(known == old_paths.end() ? Path{ends, suspicion, destination.errors > 0, /*other_losses=*/0,
+                                                            /*is_kept_open=*/false, destination.errors}
+                                                     : *known);
     path.destination = ends.destination;
   }
   const auto same_address = [](const Destination& a, const Destination& b) { return a.address == b.address; };

@@ -46,6 +46,7 @@ struct Path : PathEnds {
   Suspicion suspicion : 2 = Suspicion::kNone;
   bool lost_a_heartbeat : 1 = false;  // since one was last answered; its errors may otherwise be only of DATA
   uint8_t other_losses : 2 = 0;       // than of heartbeats, in a row. Each regular heartbeat forgives one.
+  bool is_kept_open : 1 = false;      // Its next heartbeat is early, lest a NAT forget it.
   uint16_t errors = 0;
   Entrance let_in_by = Entrance::kNone;  // where its DATA has begun to arrive, since its last heartbeat
   Instant answered_at = kLongAgo;
@@ -78,6 +79,10 @@ class Paths {
 
   bool are_answers_late() const { return context_.common.allowance.outlasts_timers(); }
   bool IsOwn(const Path& path) const { return path.side == context_.config.side; }
+  // Names the mate's present time of service, if a packet on this path leaves through it. It is zero otherwise.
+  uint8_t StayOfMateOn(const Path& path) const {
+    return IsOwn(path) || context_.common.mate_serves_since == kNever ? 0 : context_.common.mates_stays;
+  }
   // Whether a packet could leave by it now.
   bool IsUsable(const Path& path) const { return IsOwn(path) || (path.side && context_.MatesAddressIsUsable()); }
   bool IsConfirmed(const Path& path) const { return tcb_.addresses.list[path.destination].confirmed; }

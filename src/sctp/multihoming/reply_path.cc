@@ -86,10 +86,16 @@ const Path& ReplyPath::Take(const Paths& paths, Instant now, Saving saving) {
   });
   const Path& path = CheapestInPlaceOf(paths, chosen, saving);
   last_taken_ = {path.local, path.destination};
+  last_stay_of_mate_ = paths.StayOfMateOn(path);
   return path;
 }
 
 bool ReplyPath::HasSecondThoughts(const Paths& paths, Instant now) const {
+  // Its path may be as good as ever, since we have adopted that address, or the mate is back.
+  const auto took_and_has_left = [&](const Path& path) {
+    return last_taken_.AreOf(path) && paths.StayOfMateOn(path) != last_stay_of_mate_;
+  };
+  if (last_stay_of_mate_ != 0 && absl::c_any_of(paths.all(), took_and_has_left)) return true;
   const auto took_and_failed = [&](const Path& path) {
     return last_taken_.AreOf(path) && (path.errors > 0 || !paths.IsUsable(path));
   };

@@ -24,8 +24,8 @@ class ReplyPath {
   // spares this machine a packet.
   enum class Saving : uint8_t { kNone, kWithData, kByMate };
   const Path& Take(const Paths& paths, Instant now, Saving saving = Saving::kNone);
-  // The last SACK was diverted, or its path has failed or left with the mate. Another would be chosen now, so it may
-  // have been lost.
+  // The last SACK may have been lost. It was left to a mate that has since gone. Or it was diverted, or its path has
+  // failed, and another would be chosen now.
   bool HasSecondThoughts(const Paths& paths, Instant now) const;
 
  private:
@@ -45,6 +45,7 @@ class ReplyPath {
   Ends came_;
   bool came_through_mate_ = false;
   Ends last_taken_;
+  uint8_t last_stay_of_mate_ = 0;   // see Paths::StayOfMateOn
   bool last_was_diverted_ = false;  // by a doubt about the way that its DATA came
 };
 

@@ -27,7 +27,7 @@ class InvitationSweep {
       walked_ = tcb->id;
       const Association* const living = association_table_.Find(tcb->id);
       const bool mate_serves = context_.common.mate_serves_since != kNever;
-      if (!mate_serves && living && living->owes_sack_again()) {
+      if (living && living->owes_sack_again()) {
         association_table_.Attend(*tcb).RepeatSack();
       } else if ((mate_serves && Invitations::AreNeeded(*tcb, Other(context_.config.side))) ||
                  (context_.MatesAddressIsUsable() && living && living->HasQuestionsForMate())) {

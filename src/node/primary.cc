@@ -237,6 +237,12 @@ void Primary::NoteIfRefusal(ByteView denial) {
   if (session()) context_.link.Offer(session()->connection, link::Refusal{*init});
 }
 
+void Primary::RefuseAgain(const sctp::Datagram& init_ack) {
+  const Instant now = context_.watch.now();
+  if (const auto refusal = context_.refusals.InPlaceOf(init_ack.packet, now))
+    barrier_.Hold({init_ack.route, *refusal}, now);
+}
+
 void Primary::DropDismissedMate() {
   if (mate_ && rules().Dismisses(mate_->incarnation())) {
     if (session()) Dismiss(session()->connection, "The primary has dropped this node.");

@@ -79,8 +79,8 @@ class Primary final : public Work, private sctp::PacketSink {
  private:
   void Send(const sctp::Datagram& datagram) override {
     const Instant now = context_.watch.now();
-    if (barrier_.Admits(datagram, now) && context_.refusals.Admits(datagram.packet, now))
-      gate_.Hold(replication::ToPeer{datagram});
+    if (!barrier_.Admits(datagram, now)) return;
+    context_.refusals.Admits(datagram.packet, now) ? gate_.Hold(replication::ToPeer{datagram}) : RefuseAgain(datagram);
   }
   GateMark MarkTurn() override { return gate_.Mark(); }
   void SendWith(GateMark turn, const sctp::Datagram& datagram) override {
@@ -103,6 +103,7 @@ class Primary final : public Work, private sctp::PacketSink {
   void DropDismissedMate();
   void PassBarrier();
   void NoteIfRefusal(ByteView denial);
+  void RefuseAgain(const sctp::Datagram& init_ack);
   // Returns whether any output left.
   bool Release();
 

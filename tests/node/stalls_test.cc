@@ -252,6 +252,8 @@ TEST_F(Stalls, InitStaysRefusedWhileAPausedStandbyMayHoldItsRefusal) {
   EXPECT_TRUE(is_accepted(Side::kA, 8));
   pair.paused.reset();
   pair.RunFor(5s);
+  EXPECT_FALSE(is_accepted(Side::kA, 7));
+  pair.RunFor(55s);
   EXPECT_TRUE(is_accepted(Side::kA, 7));
 }
 
@@ -285,8 +287,25 @@ TEST_F(RefusedInit, IsNotAcceptedWhileTheNetworkMayHoldItsRefusal) {
   EXPECT_TRUE(IsAccepted(Side::kA, 8));
   pair.RunFor(3s);
   EXPECT_FALSE(IsAccepted(Side::kB, 7));
+  pair.RunFor(56s);
+  EXPECT_FALSE(IsAccepted(Side::kA, 7));
   pair.RunFor(1s);
   EXPECT_TRUE(IsAccepted(Side::kA, 7));
+}
+
+TEST_F(RefusedInit, IsRefusedAgainSoThatAPeerWhichHasMissedThatBeginsAnew) {
+  pair.RunFor(5s);
+  EXPECT_FALSE(IsAccepted(Side::kA, 7));
+  EXPECT_EQ(Count(ChunkType::kAbort), 1u);
+}
+
+TEST_F(RefusedInit, IsAcceptedInTheEndThoughItsPeerKeepsAskingWithOneTag) {
+  Duration since_refusal{};
+  for (int tries = 0; !IsAccepted(Side::kA, 7); ++tries, pair.RunFor(900ms)) {
+    ASSERT_LT(tries, 60);
+    since_refusal = Count(ChunkType::kAbort) > 0 ? 0s : since_refusal + 1s;
+  }
+  EXPECT_GE(since_refusal, 30s);
 }
 
 class RefusedInitOfASingleGateway : public RefusedInit {
@@ -302,7 +321,7 @@ class RefusedInitOfASingleGateway : public RefusedInit {
 
 TEST_F(RefusedInitOfASingleGateway, IsNotAcceptedWhileTheNetworkMayHoldItsRefusal) {
   EXPECT_FALSE(IsAccepted(Side::kA, 7));
-  pair.RunFor(4s);
+  pair.RunFor(60s);
   EXPECT_TRUE(IsAccepted(Side::kA, 7));
 }
 

@@ -125,6 +125,9 @@ TEST_P(Accept, ForgedOrMisdirectedCookieIsIgnored) {
   peer.Take();
   MaybeHandOver();
   peer.SendWithTag(peer.gateway_tag.next(), peer.CookieEcho());
+  EXPECT_EQ(peer.Take(), Lines{});
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
   peer.cookie[20] ^= 1;
   peer.Send(peer.CookieEcho());
   EXPECT_EQ(peer.Take(), Lines{});
@@ -139,6 +142,16 @@ TEST_P(Accept, CookieOfALostLineageIsAbortedAfterAColdStart) {
   peer.Send(peer.CookieEcho());
   ASSERT_EQ(peer.Take(kAbort).size(), 1u);
   EXPECT_TRUE(peer.LastPacketWith(kAbort).after_barrier);
+}
+
+TEST_P(Accept, CookieOfALostLineageIsAbortedByTheColdStartsSuccessorToo) {
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  gateway.HandOver({.expects_leftovers = true});
+  gateway.HandOver({.has_predecessor = true});
+  peer.cookie.back() ^= 1;
+  peer.Send(peer.CookieEcho());
+  EXPECT_EQ(peer.Take(kAbort).size(), 1u);
 }
 
 TEST_P(Accept, StaleCookieIsReported) {

@@ -12,10 +12,11 @@ using wire::ChunkType;
 const Tcb* Acceptor::OnCookieEcho(const Incoming& incoming) {
   const auto cookie = Cookie::Open(context_.store.secret(), incoming.chunks.front().value());
   if (!cookie) {
-    // It may be a lost lineage's. The silence that RFC 9260 asks for would leave its peer backing off for minutes.
-    if (context_.startup.expects_leftovers && !context_.store.table().FindByKey(incoming.identity().key())) {
-      AnswerOutOfTheBlue(context_, incoming);
-    }
+    // Unless we have just offered its tag, it may be a lost lineage's. The silence that RFC 9260 asks for would leave
+    // its peer backing off for minutes.
+    const bool is_ours = offered_.MayContain(incoming.header.tag, context_.now) ||
+                         context_.store.table().FindByKey(incoming.identity().key());
+    if (!is_ours) AnswerOutOfTheBlue(context_, incoming);
     return RefuseCookie(incoming, "a cookie that we did not sign");
   }
   const Identity& identity = cookie->proposal.identity;

@@ -65,8 +65,9 @@ With adoption, the paths from the side of the handshake are forgiven their first
 
 Both runs of 4902 had long stalls under those double faults: 3.8 s before, and 3.4 and 10.1 s after. They are not traced.
 
-**Left: a long message.** In the one of 4901 that failed, our DATA arrived, and the peer's answers went to an address of ours that they could not reach. So we heard one SHUTDOWN in 260 ms, and each let out one congestion window.
-`ClosingPeer` ignores that window only while an address of ours is known to be dead. The first SHUTDOWN would have to be evidence enough, but it looks the same after any switchover. We left it.
+**A long message.** In the one of 4901 that failed, our DATA arrived, and the peer's answers went to an address of ours that they could not reach. So we heard one SHUTDOWN in 260 ms, and each let out one congestion window.
+`ClosingPeer` ignored that window only while an address of ours was known to be dead. Now it is also enough that a SHUTDOWN comes to another of our addresses than the peer's last DATA did. Only the peer's timeout does that, and a switchover does not.
+`PeerClosesOnAFailedPath.*` is the test. A peer that has sent this primary no DATA gives no such sign.
 
 **Left: a burst, a choked link or full memory** (K50). We looked for a way to stop usrsctp's guard, in its source of 0.9.5. It is started at `shutdown`, is never restarted, and is stopped only when the association is freed. So the whole close must fit into five times RTO.Max.
 

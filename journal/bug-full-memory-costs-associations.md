@@ -91,4 +91,9 @@ With the real usrsctp on virtual time, 37 of 100 associations ended at the seven
 **Cost.** Peers other than usrsctp get three packets in each of their timeouts while memory is short, and a gap block at offset 1, which 3.3.4 advises against. No stack but these two was tried.
 Each change of primary in one stop of the application can add three chunks to each association, up to its own ceiling.
 
-**Left.** No probe is parked once our own side has begun to close, since each SHUTDOWN acknowledges all that we have (`LinuxWaits.KnownBugWhileOurOwnCloseWaits`). Nor is a chunk that is larger than both a jumbo frame and our path MTU. usrsctp still [gives up a close](bug-closes-that-meet-a-dead-path.md) that waits.
+**Left.** No chunk is parked that is larger than both a jumbo frame and our path MTU. usrsctp still [gives up a close](bug-closes-that-meet-a-dead-path.md) that waits.
+
+## While our own close waits
+
+No probe was parked once our own side had begun to close, since each SHUTDOWN acknowledged all that we had. A peer with much left to send then aborted.
+The SHUTDOWN now leaves the parked probe out, as the SACK does. `LinuxWaits.WhileOurOwnCloseWaits` and `StoppedApplication.PeersWaitThoughWeHaveBegunToClose` are the tests. The second has the real usrsctp.

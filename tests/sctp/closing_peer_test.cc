@@ -72,5 +72,23 @@ TEST_F(PeerClosesAfterACrash, NoSendWaitsThreeSecondsThoughWeHearNoShutdownAtAll
   }
 }
 
+class PeerClosesOnAFailedPath : public ::testing::Test, protected GatewayAndPeer {};
+
+TEST_F(PeerClosesOnAFailedPath, ShutdownThatHasLeftItsUsualWayLetsOutTheWholeQueue) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  gateway.Advance(1s);
+  peer.AnswerEveryHeartbeat();
+  peer.Send(peer.Data(1, "x"));
+  Send(40, 1000);
+  ASSERT_LT(peer.Take(kData).size(), 10u);
+  peer.Send(peer.Shutdown(0));
+  ASSERT_EQ(peer.Take(kData), Lines{}) << "an ordinary close heeds the congestion window";
+  peer.route.local = kSideB;
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  gateway.Advance(10ms);
+  EXPECT_GT(peer.Take(kData).size(), 30u);
+}
+
 }  // namespace
 }  // namespace hitless::sctp::testing

@@ -48,6 +48,7 @@ class LinuxWaits : public ::testing::Test, protected GatewayAndPeer {
       const auto parsed = wire::Packet::Parse(packet.bytes);
       for (const wire::Chunk chunk : parsed->chunks) {
         if (chunk.type() == kSack) OnSack(*wire::Sack::Parse(chunk));
+        if (chunk.type() == kShutdown) OnSack({.cumulative = wire::Shutdown::Parse(chunk)->cumulative});
       }
     }
     peer.AnswerEveryHeartbeat();
@@ -84,13 +85,13 @@ TEST_F(LinuxWaits, WithJumboFrames) {
   EXPECT_LE(most_errors, kMostErrors);
 }
 
-// Our SHUTDOWN would have to hide the parked probe too.
-// Fails with: (most_errors) <= (kMostErrors)
-TEST_F(LinuxWaits, KnownBugWhileOurOwnCloseWaits) {
+TEST_F(LinuxWaits, WhileOurOwnCloseWaits) {
   SendUpTo(4000);
   gateway.engine().Shutdown(inbox().ups.front().id);
   Run(30min);
   EXPECT_LE(most_errors, kMostErrors);
+  EXPECT_TRUE(inbox().downs.empty());
+  EXPECT_LT(gateway.store().inbound_bytes(), kMiB);
 }
 
 TEST_F(LinuxWaits, ThoughItsOtherChunksWereLost) {

@@ -83,6 +83,13 @@ void Association::Reassure() {
   Bundler(context_, tcb_).AddChunk(paths_.RouteOf(receiver_.reply_path()), wire::ChunkType::kCookieAck);
 }
 
+// After a timeout usrsctp takes our window for open until the next SACK, and any other packet draws more chunks. With
+// those in flight its timeouts are no longer a probe's, and count against the path.
+void Association::ReassureBehindSack(Bundler& bundler) {
+  bundler.EndPacket();
+  Reassure();
+}
+
 // A chunk may time out only once on a narrow path, because it is resent on another. The next chunk returns there as
 // soon as a heartbeat is answered. So each timeout has its own path searched.
 //
@@ -129,7 +136,7 @@ Outcome Association::FlushWithUpkeep() {
   }
   if (!paths_.peer_unreachable()) {
     const bool has_refused = receiver_.PollRefusal();
-    if (reassurance_.Poll(context_, tcb_) || has_refused) Reassure();
+    if (reassurance_.Poll(context_, tcb_) && !has_refused) Reassure();
     // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
     Bundler bundler(context_, tcb_);
     if (resuming && takes_data() && MayLackCookieAck(context_.config.side)) {
@@ -137,9 +144,10 @@ Outcome Association::FlushWithUpkeep() {
     }
     if (steers()) steerer_.Flush(bundler);
     if (takes_data()) receiver_.Flush(bundler, sender_.has_unsent());
-    closer_.Flush(bundler);
+    closer_.Flush(bundler, receiver_.acknowledged());
     more_to_send_ = sender_.Flush(bundler);
     bundler.EndPacket();  // A standby can answer only a heartbeat that comes alone, and the peer may be a pair too.
+    if (has_refused) ReassureBehindSack(bundler);
     if (sends_heartbeats()) heartbeats_.Flush(bundler);
   }
   if (paths_.RankOf(paths_.Best()) == 0) MtuProbes(context_, tcb_).KeepFresh(paths_.RouteOf(paths_.Best()));

@@ -123,6 +123,7 @@ class Association {
   void SuspectPathMtu();
   bool MayLackCookieAck(Side from) const;
   void Reassure();
+  void ReassureBehindSack(Bundler& bundler);
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
   bool steers() const { return tcb_.state != State::kShutdownAckSent; }

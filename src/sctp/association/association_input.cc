@@ -115,7 +115,11 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
   const bool is_repeat = tcb_.state == State::kShutdownReceived && !reading.incoming.replayed();
   const Tsn acknowledged = tcb_.outbound.position().acknowledged;
   closer_.OnShutdown();
-  sender_.OnPeerShutdown();
+  // Only a timeout sends it to another of our addresses than the peer's DATA went to, which may be the first we know of
+  // a failed path.
+  const uint8_t usual = receiver_.last_data_came_to();
+  sender_.OnPeerShutdown(usual < tcb_.local_addresses.size() &&
+                         tcb_.local_addresses[usual] != reading.incoming.route.local);
   if (Outcome outcome = sender_.OnCumulativeAck(shutdown->cumulative)) return outcome;
   if (is_repeat && tcb_.outbound.position().acknowledged == acknowledged) sender_.OnPeerShutdownStalled();
   FollowClosingPeer(reading);

@@ -73,10 +73,10 @@ bool Association::CanSkipFlush() { return IsSteady() && receiver_.CanSkipFlush()
 
 Outcome Association::FlushSteady() {
   if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
-  if (receiver_.PollRefusal()) Reassure();
   Bundler bundler(context_, tcb_);
   receiver_.Flush(bundler, sender_.has_unsent());
   more_to_send_ = sender_.Flush(bundler);
+  if (receiver_.PollRefusal()) ReassureBehindSack(bundler);
   return std::nullopt;
 }
 

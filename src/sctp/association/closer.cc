@@ -66,7 +66,7 @@ void Closer::ExpireTimer() {
   paths_.OnPeerSilent();
 }
 
-void Closer::Flush(Bundler& bundler) {
+void Closer::Flush(Bundler& bundler, Tsn acknowledged) {
   if (tcb_.state == State::kEstablished || !tcb_.outbound.all_acknowledged()) return;
   if (tcb_.state == State::kShutdownPending) Enter(State::kShutdownSent);
   if (tcb_.state == State::kShutdownReceived) Enter(State::kShutdownAckSent);
@@ -74,7 +74,7 @@ void Closer::Flush(Bundler& bundler) {
 
   const Path& path = paths_.Best();
   if (tcb_.state == State::kShutdownSent) {
-    const wire::Shutdown shutdown{Wrap(tcb_.inbound.received.cumulative())};
+    const wire::Shutdown shutdown{Wrap(acknowledged)};
     shutdown.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
   } else {
     bundler.AddChunk(paths_.RouteOf(path), wire::ChunkType::kShutdownAck);

@@ -22,7 +22,7 @@ class Closer {
   void Remind();
 
   void ExpireTimer();
-  void Flush(Bundler& bundler);
+  void Flush(Bundler& bundler, Tsn acknowledged);
   Instant deadline() const { return context_.common.lateness.Extend(retransmit_at_); }
 
  private:

@@ -26,6 +26,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
   if (tsn <= received.highest()) {
     hole_watch_.OnOutOfOrder(tsn, received.Contains(tsn));
+    recovery_exit_.OnDisorder();
     peer_waits_ = true;
   }
 
@@ -97,7 +98,7 @@ bool Receiver::IsProbeTheLast() const {
 
 bool Receiver::TakesToPark(Tsn tsn, const wire::Data& data) {
   const ReceivedTsns& received = tcb_.inbound.received;
-  if (tcb_.state != State::kEstablished || parked_) return false;
+  if (parked_) return false;
   if (tsn != received.cumulative().next() || !IsSmallEnoughToKeep(tcb_, data)) return false;
   const bool is_copy = kept_probe_ && kept_probe_->data.tsn == data.tsn;
   const Duration between_copies = is_copy ? context_.now - kept_probe_->came_at : ParkedProbe::kLongTimeout;
@@ -200,7 +201,7 @@ void Receiver::WriteSack(Bundler& bundler, ReplyPath::Saving saving) {
   const Path& path = reply_path_.Take(paths_, context_.now, saving);
   if (parked_ && !StaysParked(sack.window)) parked_.reset();
   parked_ ? WriteWithParkedProbe(bundler, paths_.RouteOf(path), sack)
-          : sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
+          : WritePlainly(bundler, paths_.RouteOf(path), sack);
   received.ranges().empty() ? brake_.reset() : CountReportOfHole(path);
   delay_.OnSackSent();
   duplicates_.reset();
@@ -208,16 +209,23 @@ void Receiver::WriteSack(Bundler& bundler, ReplyPath::Saving saving) {
   sack_due_ = peer_waits_ = braking_ = false;
 }
 
+void Receiver::WritePlainly(Bundler& bundler, const Route& route, const wire::Sack& sack) {
+  const auto write = [&](const wire::Sack& each) {
+    each.Write(bundler.Add(route, wire::ChunkType::kSack, each.size(), IsSackRoutine()));
+  };
+  if (recovery_exit_.Poll(tcb_.inbound.received)) write(RecoveryExit::ForerunnerOf(sack));
+  write(sack);
+}
+
 bool Receiver::StaysParked(uint32_t window) const {
   const bool is_last = IsProbeTheLast();
   const bool is_of_use = tcb_.steering.is_usrsctp ? !parked_->IsWornOut(is_last) : is_last;
-  return is_of_use && window == 0 && parked_->tsn() == tcb_.inbound.received.highest() &&
-         tcb_.state == State::kEstablished;
+  return is_of_use && window == 0 && parked_->tsn() == tcb_.inbound.received.highest();
 }
 
 // The two must share a packet, or the peer would send its next probe between them.
 void Receiver::WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::Sack sack) {
-  sack.cumulative = Wrap(Previous(parked_->tsn()));
+  sack.cumulative = Wrap(acknowledged());
   const wire::Sack with_probe{.cumulative = sack.cumulative, .gaps = {{1, 1}}};
   wire::Writer& writer = bundler.Add(route, wire::ChunkType::kSack, with_probe.size() + sack.size());
   if (parked_->PollRestart(context_.now, IsProbeTheLast())) with_probe.Write(writer);

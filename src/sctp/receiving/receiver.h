@@ -7,6 +7,7 @@
 #include "sctp/receiving/hole_watch.h"
 #include "sctp/receiving/parked_probe.h"
 #include "sctp/receiving/receive_window.h"
+#include "sctp/receiving/recovery_exit.h"
 #include "sctp/receiving/sack_delay.h"
 #include "wire/sack.h"
 
@@ -46,6 +47,8 @@ class Receiver {
   // `data_follows` in the same packet, probably.
   void Flush(Bundler& bundler, bool data_follows);
   const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
+  // The cumulative TSN, as the peer is to know it.
+  Tsn acknowledged() const { return parked_ ? Previous(parked_->tsn()) : tcb_.inbound.received.cumulative(); }
   bool holds_peer_back() const { return window_.closed(); }
   Instant last_data_at() const { return delay_.last_packet_at(); }
   uint8_t last_data_came_to() const { return reply_path_.came_to(); }
@@ -75,6 +78,7 @@ class Receiver {
   wire::Sack MakeSack();
   void WriteSack(Bundler& bundler, ReplyPath::Saving saving = ReplyPath::Saving::kNone);
   ReplyPath::Saving SavingOfSack(bool data_follows) const;
+  void WritePlainly(Bundler& bundler, const Route& route, const wire::Sack& sack);
   void WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::Sack sack);
   bool HidesNewestChunk() const;
   bool IsSackRoutine() const;
@@ -96,8 +100,9 @@ class Receiver {
   std::unique_ptr<ParkedProbe> parked_;
   uint32_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;
-  bool sack_due_ = false;
-  bool peer_waits_ = false;                // for that SACK, as far as we can tell
+  RecoveryExit recovery_exit_{tcb_.id < context_.common.first_own_id};
+  bool sack_due_ : 1 = false;
+  bool peer_waits_ : 1 = false;            // for that SACK, as far as we can tell
   bool braking_ : 1 = false;               // that SACK
   bool may_have_long_timeout_ : 1 = true;  // by the copies of its window probes
 };

@@ -10,7 +10,7 @@ namespace hitless::sctp {
 // and that goes to where the DATA came from. So the last two chunks of each burst change places.
 class ClosingPeer {
  public:
-  // These three are only for while an address is dead.
+  // These three are only for while an address is dead, or seems so to the peer.
   void OnSilence() { question_due_ = true; }
   void OnShutdown() { suspected_ = ignores_congestion_ = true; }
   void OnHeartbeatAnsweredButNotData() { suspected_ = gap_due_ = true; }

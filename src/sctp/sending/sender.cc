@@ -262,8 +262,8 @@ void Sender::OnPeerHeartbeat() {
   if (after_timeout || position_unknown_) outstanding_.MarkLost();
 }
 
-void Sender::OnPeerShutdown() {
-  if (!PeerMayWriteToDeadAddress()) return;
+void Sender::OnPeerShutdown(bool has_left_its_way) {
+  if (!has_left_its_way && !PeerMayWriteToDeadAddress()) return;
   closing_.OnShutdown();
   position_unknown_ = false;
 }

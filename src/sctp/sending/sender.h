@@ -22,7 +22,7 @@ class Sender {
   Outcome OnSackWithoutGaps(wire::Tsn cumulative, uint32_t window);
   // An acknowledgement that says nothing of gaps or the window: a SHUTDOWN, or a SACK too old to be believed in them.
   Outcome OnCumulativeAck(wire::Tsn cumulative);
-  void OnPeerShutdown();
+  void OnPeerShutdown(bool has_left_its_way = false);
   // It has repeated its SHUTDOWN and acknowledged nothing more. It may abort before our timer runs out.
   void OnPeerShutdownStalled();
 

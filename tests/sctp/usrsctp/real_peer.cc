@@ -126,6 +126,13 @@ Duration RealPeer::smoothed_round_trip() const {
   return status.sstat_primary.spinfo_srtt * 1ms;
 }
 
+bool RealPeer::has_given_up_its_path() const {
+  sctp_status status{};
+  socklen_t size = sizeof status;
+  HITLESS_ASSERT(usrsctp_getsockopt(socket_, IPPROTO_SCTP, SCTP_STATUS, &status, &size) == 0);
+  return status.sstat_primary.spinfo_state == SCTP_INACTIVE;
+}
+
 bool RealPeer::is_open() const {
   sctp_status status{};
   socklen_t size = sizeof status;

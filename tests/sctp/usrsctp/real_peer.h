@@ -32,6 +32,7 @@ class RealPeer {
   void Shutdown();
   void Receive(ByteView packet);
   bool is_open() const;
+  bool has_given_up_its_path() const;
   Duration smoothed_round_trip() const;
 
   std::deque<Bytes> sent;

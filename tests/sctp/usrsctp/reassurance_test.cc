@@ -144,12 +144,14 @@ TEST_F(ForgottenHole, KnownBugPeerFillsItInTimeThoughAnAddressIsDead) { ExpectFi
 class OvertakenPacket : public RealUsrsctp {
  protected:
   // So many packets overtake the first of one flight, as they do when its way is through the standby.
-  void ExpectFullRateAfter(size_t overtakers) {
+  void ExpectFullRateAfter(size_t overtakers, bool hands_over = false) {
     peer_.SetTimeout(1s);
     Run(100ms);
     for (int round = 0; round < 20; ++round) PlayRound(0);
     PlayRound(overtakers);
-    for (int round = 0; round < 50; ++round) PlayRound(0);
+    PlayRound(0);
+    for (int there_and_back = 0; hands_over && there_and_back < 2; ++there_and_back) gateway.HandOver();
+    for (int round = 0; round < 49; ++round) PlayRound(0);
     EXPECT_GE(PlayRound(0), kMessagesInARound) << "The peer's congestion window has stopped growing.";
   }
 
@@ -178,9 +180,10 @@ class OvertakenPacket : public RealUsrsctp {
 
 TEST_F(OvertakenPacket, CostsNoWindowWithoutAFastRetransmit) { ExpectFullRateAfter(/*overtakers=*/1); }
 
-// Fails with: has stopped growing
-TEST_F(OvertakenPacket, KnownBugPeerRegainsItsWindowAfterANeedlessFastRetransmit) {
-  ExpectFullRateAfter(/*overtakers=*/4);
+TEST_F(OvertakenPacket, PeerRegainsItsWindowAfterANeedlessFastRetransmit) { ExpectFullRateAfter(/*overtakers=*/4); }
+
+TEST_F(OvertakenPacket, PeerRegainsItsWindowFromASuccessorThatNeverSawTheHole) {
+  ExpectFullRateAfter(/*overtakers=*/4, /*hands_over=*/true);
 }
 
 // journal/bug-closes-that-meet-a-dead-path.md
@@ -364,6 +367,19 @@ TEST_F(StoppedApplication, PeersWaitWithoutUsingUpTheReserve) {
   ExpectAllToArrive();
 }
 
+TEST_F(StoppedApplication, PeersWaitThoughWeHaveBegunToClose) {
+  gateway.config.receive_memory = kMiB;
+  Connect(100);
+  SendFor(10s);
+  for (const auto& up : gateway.inbox().ups) gateway.engine().Shutdown(up.id);
+  Run(90s);
+  ExpectAllToArrive();
+  Run(1s);
+  EXPECT_EQ(std::ranges::count_if(gateway.inbox().downs,
+                                  [](const auto& down) { return down.reason == CloseReason::kShutdown; }),
+            100);
+}
+
 TEST_F(StoppedApplication, PeersWaitThroughChangesOfPrimary) {
   gateway.config.receive_memory = kMiB;
   Connect(100);
@@ -403,6 +419,20 @@ TEST_F(UnknownPeers, OutlastAStoppedApplicationThatHasFilledTheNode) {
   Connect(100);
   SendFor(90s, 1400);
   ExpectAllToArrive();
+}
+
+// Only the answer to a heartbeat would make them use a path again that they have given up.
+TEST_F(UnknownPeers, DoNotGiveUpTheirPathWhileSeveralChunksAreRefused) {
+  Connect(60);
+  gateway.ResumeReading();
+  std::mt19937 dice;
+  loses_inbound = [&](const Bytes&) { return dice() % 50 == 0; };
+  int given_up = 0;
+  for (int step = 0; step < 100; ++step) {
+    SendFor(100ms, 250'000);
+    given_up += std::ranges::count_if(peers, &RealPeer::has_given_up_its_path);
+  }
+  EXPECT_EQ(given_up, 0);
 }
 
 TEST_F(UnknownPeers, OutlastALongQueueForLoansThoughPacketsAreLost) {

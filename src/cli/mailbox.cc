@@ -6,6 +6,7 @@
 #include <set>
 
 #include "aside/lines.h"
+#include "aside/order.h"
 #include "cli/pair.h"
 #include "cli/retained.h"
 #include "host/system/secure_random.h"
@@ -255,7 +256,11 @@ std::vector<Series> RequestsByLink(const std::vector<RemoteMailbox::Entry>& entr
   constexpr size_t kNamesAtOnce = 16;
   std::vector<Series> requests;
   std::map<std::tuple<std::string, uint16_t, uint16_t, std::optional<uint16_t>>, size_t> places;
-  for (const auto& [number, item] : entries) {
+  std::vector<const aside::Item*> items(entries.size());
+  std::ranges::transform(entries, items.begin(), [](const RemoteMailbox::Entry& each) { return &each.item; });
+  aside::PutInOrderOfArrival(items);
+  for (const aside::Item* const each : items) {
+    const aside::Item& item = *each;
     const auto sent_on = item.reason == aside::Item::Reason::kUnsent ? std::optional(item.stream) : std::nullopt;
     const auto [place, is_new] =
         places.try_emplace({item.peer_address, item.peer_port, item.local_port, sent_on}, requests.size());

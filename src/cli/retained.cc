@@ -246,6 +246,7 @@ Outcome DropRetained(const Pair& pair, const std::string& application) {
   for (bool may_have_ended = true; std::exchange(may_have_ended, false);) {
     const absl::Status status = AskOfRetained(pair, application, "/mailbox/drop-retained", [&](const Json& page) {
       files["run_at_work"] = page.value("run_at_work", Json());
+      files["files_may_hold_copies"] = page.value("files_may_hold_copies", false);
       has_moved_any = page.value("moved", uint64_t{0}) != 0;
       may_have_ended |= page.value("may_have_ended", false);  // Any page may have spared some.
     });
@@ -263,6 +264,8 @@ Outcome DropRetained(const Pair& pair, const std::string& application) {
   if (!failure.ok() && has_moved_any) return failure;
   if (!failure.ok()) fmt::print(stderr, "{}\n", std::string(failure.message()));
   fmt::print("The retained reads of ended programs are dropped.\n");
+  if (files.at("files_may_hold_copies") == true)
+    fmt::print("Some stay, in files with copies of messages that a backend has not read. Drop them again later.\n");
   return Exit::kDone;
 }
 

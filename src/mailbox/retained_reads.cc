@@ -331,6 +331,11 @@ uint32_t RetainedReads::RunOfFiles() const {
   return run == 0 ? 0 : run + 2 * stored().generation;
 }
 
+bool RetainedReads::FilesMayHoldCopies() const {
+  const auto is_unlisted = [](const auto& each) { return !each.second.is_lost; };
+  return RunAtWork() != 0 && (moved() != 0 || !leaving_.empty()) && std::ranges::any_of(owners_run_.holds, is_unlisted);
+}
+
 uint32_t RetainedReads::RunAtWork() const {
   const Stored known = stored();
   return owner_ != Owner::kEnded && known.owner == OwnersTag() ? known.run : 0;

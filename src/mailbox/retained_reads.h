@@ -55,6 +55,9 @@ class RetainedReads {
   uint32_t RunAtWork() const;  // or zero
   // The run by which the host knows the files of that one. When it changes, the earlier files stay.
   uint32_t RunOfFiles() const;
+  static bool IsOfLastingBlocks(uint32_t run) { return run % 2 == 0; }
+  // Whether files of lasting blocks may have copies that are held, and that the operator has not been shown.
+  bool FilesMayHoldCopies() const;
   uint32_t released_before() const { return RunAtWork() == owners_run_.number ? owners_run_.released_before : 0; }
 
   // The tags of owners that have gone, and whose programs are not known to have ended. One that was only paused may

@@ -216,6 +216,13 @@ TEST_F(Archiving, ADropSparesTheRunAtWorkAndOtherApplications) {
   EXPECT_EQ(Files(), (std::vector{drop_note, at_work, others}));
 }
 
+TEST_F(Archiving, ADropSparesTheFilesThatMayHaveAPoolsHeldCopies) {
+  Add(1, 0);
+  const Archive::File lasting = Add(4, 0);
+  ASSERT_TRUE(archive.Drop(now, {"my-app", 3}, {}, /*keeps_lasting=*/true).ok());
+  EXPECT_EQ(Files(), (std::vector{drop_note, lasting}));
+}
+
 TEST_F(Archiving, ADropOutlastsARestartAndAnyTime) {
   const Archive::File dropped = Add(1, 0), unseen{99, dropped.run, 1, dropped.size};
   ASSERT_TRUE(archive.Drop(now, {"my-app"}).ok());

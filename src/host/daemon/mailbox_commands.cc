@@ -118,14 +118,15 @@ class MailboxCommands {
     });
   }
 
-  // {"run_at_work": NUMBER, "has_moved_any": BOOLEAN, "given_up": [LINEAGE, ...]}. It changes only this machine's disk,
-  // in any role.
+  // {"run_at_work": NUMBER, "files_may_hold_copies": BOOLEAN, "has_moved_any": BOOLEAN, "given_up": [LINEAGE, ...]}. It
+  // changes only this machine's disk, in any role.
   AdminReply DropArchived(const Body& body) {
     Archive& archive = daemon_.archivist().archive();
     std::vector<Archive::File> missing;
     for (const uint64_t lineage : body.value("given_up", std::vector<uint64_t>()))
       missing.push_back(Archive::File::OfGivenUp(body.at("application"), lineage));
-    absl::Status status = archive.Drop(Now(), {body.at("application"), body.at("run_at_work")}, missing);
+    absl::Status status = archive.Drop(Now(), {body.at("application"), body.at("run_at_work")}, missing,
+                                       body.value("files_may_hold_copies", false));
     const auto first = Archive::File::FirstOf(body.at("application"));  // What both disks had lost is missed no more.
     if (status.ok() && body.value("has_moved_any", false) && !archive.Has(first))
       status = archive.Add(Now(), first, {});
@@ -211,6 +212,7 @@ class MailboxCommands {
     bool has_paused_reader = false;
     bool has_table_left = false;
     uint64_t lineage = 0;
+    bool files_may_hold_copies = false;
   };
 
   static Blocks BlocksIn(const Body& body) {
@@ -224,7 +226,8 @@ class MailboxCommands {
             reads.may_have_ended(),
             !reads.PausedOwners().empty(),
             reads.TableLeftBehind() != nullptr,
-            reads.lineage()};
+            reads.lineage(),
+            reads.FilesMayHoldCopies()};
   }
   static Body BodyOf(Blocks rest) {
     return {{"after", rest.after.value},
@@ -235,6 +238,7 @@ class MailboxCommands {
             {"has_paused_reader", rest.has_paused_reader},
             {"has_table_left", rest.has_table_left},
             {"lineage", rest.lineage},
+            {"files_may_hold_copies", rest.files_may_hold_copies},
             {"blocks", Body::array()}};
   }
   static AdminReply NotServed() { return AdminReply::Error(409, "this node is not the primary"); }

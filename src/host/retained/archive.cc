@@ -233,9 +233,11 @@ std::vector<Archive::Release> Archive::ReleasesOfWholeRuns(const auto& is_meant)
 }
 
 // The files go first, since the disk may be full.
-absl::Status Archive::Drop(Instant now, const Run& spared, std::span<const File> missing) {
-  std::vector<Release> releases =
-      ReleasesOfWholeRuns([&](const Run& run) { return run.application == spared.application && run != spared; });
+absl::Status Archive::Drop(Instant now, const Run& spared, std::span<const File> missing, bool keeps_lasting) {
+  std::vector<Release> releases = ReleasesOfWholeRuns([&](const Run& run) {
+    const bool is_kept = run == spared || (keeps_lasting && mailbox::RetainedReads::IsOfLastingBlocks(run.number));
+    return run.application == spared.application && !is_kept;
+  });
   for (const File& file : missing) {
     if (Lacks(file)) releases.push_back({file.run, file.last_second + 1});
   }

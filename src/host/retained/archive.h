@@ -90,8 +90,9 @@ class Archive {
 
   absl::Status Apply(Instant now, std::span<const Release> releases);
   absl::Status Remove(const File& file);  // that is released, or that its pair has taken over
-  // Releases the other runs of that application, and the runs of `missing`.
-  absl::Status Drop(Instant now, const Run& spared, std::span<const File> missing = {});
+  // Releases the other runs of that application, and the runs of `missing`. A file cannot be sifted, so `keeps_lasting`
+  // keeps all that may have a pool's held copies.
+  absl::Status Drop(Instant now, const Run& spared, std::span<const File> missing = {}, bool keeps_lasting = false);
   // Releases the oldest files that their runs do not need, while they are beyond the ring or the room is short.
   absl::Status Trim(Instant now, size_t wal_room);
   void Expire(Instant now);  // the runs that have not been at work for the stated time

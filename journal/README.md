@@ -430,6 +430,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
 - [drill-counts-sends-by-rank](bug-drill-counts-sends-by-rank.md): The drill counted each association's sends under another's number.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
+- [drop-deletes-files-of-held-copies](bug-drop-deletes-files-of-held-copies.md): `mailbox drop --retained` deleted files with copies of unread messages.
 - [drop-takes-held-copies](bug-drop-takes-held-copies.md): Just after a takeover, `mailbox drop --retained` took a pool's held copies.
 - [dropped-reads-return](bug-dropped-reads-return.md): Dropped reads came back with a replaced machine.
 - [earlier-proxy-releases-held-copies](bug-earlier-proxy-releases-held-copies.md): During a roll, the earlier release deleted a dead backend's copies.
@@ -533,6 +534,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [fed-send-never-leaves](bug-fed-send-never-leaves.md): Unsent messages that were fed back never reached the peer.
 - [fed-sends-share-one-name](bug-fed-sends-share-one-name.md): Sends that were fed to a pool's backend shared one name.
 - [feed-reaches-another-peer](bug-feed-reaches-another-peer.md): `feed` gave one peer's messages to another, through a pool's source port.
+- [feed-reverses-an-import](bug-feed-reverses-an-import.md): `feed` delivered imported copies behind later messages of their stream.
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
 - [fence-refused-by-newer-kernels](bug-fence-refused-by-newer-kernels.md): The fence did not load on Linux 7.
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
@@ -649,6 +651,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [quiet-asps-miss-a-restart](bug-quiet-asps-miss-a-restart.md): Quiet ASPs kept dead legs after a quick restart, and a new ASP took another's context.
 - [reading-breaks-off](bug-reading-breaks-off.md): A spool's reading broke off with no fault, and its reader got messages twice.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
+- [redial-aborts-a-slow-leg](bug-redial-aborts-a-slow-leg.md): A peer that closed and dialled again had its slow backend's leg aborted.
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [refused-without-a-word](bug-refused-without-a-word.md): An application with an unknown certificate name or local user was hung up on without a word.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
@@ -656,12 +659,14 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [release-fails-though-it-held](bug-release-fails-though-it-held.md): A spool's release failed though it had taken effect.
 - [release-hangs](bug-release-hangs.md): A replaced twin hung in `ReleaseSpool`.
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.
+- [reload-leaves-the-checks-patience](bug-reload-leaves-the-checks-patience.md): A reload of `dead_after_ms` did not reach the running checks.
 - [reload-lifts-a-block](bug-reload-lifts-a-block.md): A reload that renamed a peer lifted its block.
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
 - [removal-becomes-damage](bug-removal-becomes-damage.md): A removed spool came back as damage.
 - [removal-is-never-vouched-for](bug-removal-is-never-vouched-for.md): One failed removal kept every later one from being confirmed.
 - [removed-application-keeps-its-port](bug-removed-application-keeps-its-port.md): A removed application kept its port, and a removed pool its mailbox.
 - [removed-file-is-left-unnoticed](bug-removed-file-is-left-unnoticed.md): The WAL leaves a removed file without noticing.
+- [removed-pool-is-not-wound-up](bug-removed-pool-is-not-wound-up.md): A removed pool kept its peers, or its table.
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
 - [removed-spool-returns](bug-removed-spool-returns.md): `spool remove` was forgotten while the spool waited for a machine.
 - [removed-wal-goes-unseen](bug-removed-wal-goes-unseen.md): Files of the WAL could go missing unseen.
@@ -678,6 +683,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [reset-overtakes-downlink](bug-reset-overtakes-downlink.md): A Reset overtook old downlink, which reached another subscriber.
 - [restart-changes-application](bug-restart-changes-application.md): A dialled peer's restart gave its messages to another application.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.
+- [restored-backend-stays-removed](bug-restored-backend-stays-removed.md): A backend that was put back in the file stayed removed.
 - [restored-record-in-the-simulator](bug-restored-record-in-the-simulator.md): The simulator believed a restored record.
 - [resumed-not-fresh](bug-resumed-not-fresh.md): After `Lost`, a late worker was not told to commit its table again.
 - [retained-files-taken-on-trust](bug-retained-files-taken-on-trust.md): A damaged file of retained reads counted as a copy, and an export hid a gap.
@@ -711,6 +717,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [slow-backend-outlives-its-copies](bug-slow-backend-outlives-its-copies.md): A slow backend's death lost what its kernel had acknowledged.
 - [slow-kill-is-never-counted](bug-slow-kill-is-never-counted.md): A message that killed seconds after its delivery was never set aside.
 - [slow-peer-aborted](bug-slow-peer-aborted.md): Our examples aborted a peer that was slow, but reading.
+- [slow-peer-hides-a-backends-death](bug-slow-peer-hides-a-backends-death.md): A backend's death was not acted on while its peer was behind.
 - [slowed-link-chokes-peers](bug-slowed-link-chokes-peers.md): A link that fell to a tenth ended associations before it cost the standby.
 - [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
 - [snapshot-crawls-while-output-waits](bug-snapshot-crawls-while-output-waits.md): A snapshot crawled while all output waited for it.

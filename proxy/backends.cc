@@ -19,7 +19,7 @@ bool Backend::IsAt(const client::Up& up) const {
 
 void Backends::Load(Backend::Record record) {
   Backend& backend = backends_[record.id];
-  backend.check.Inherit(now_, record.check, record.health == Health::kHealthy);
+  backend.check.Inherit(now_, record.check, record.check_terms, record.health == Health::kHealthy);
   backend.record = std::move(record);
   if (backend.record.is_meeting_place) meeting_place_ = &backend;
 }
@@ -30,6 +30,7 @@ Backend& Backends::WithId(const std::string& id) {
 
 void Backends::Save(Backend& backend) {
   backend.record.check = backend.check.association();
+  backend.record.check_terms = backend.check.terms();
   batch_.Put(Kind::kBackend, backend.id(), backend.record);
   has_news_ = true;
 }
@@ -56,7 +57,8 @@ void Backends::Reconfigure() {
     Backend* const known = FindAt(configured);
     Backend& backend = known ? *known : Create(configured);
     backend.is_configured = true;
-    if (backend.record.settings == configured && !backend.record.is_added) continue;
+    if (backend.record.settings == configured && !backend.record.is_added && !backend.record.has_left_file) continue;
+    if (std::exchange(backend.record.has_left_file, false)) backend.record.mode = Mode::kServing;
     backend.record.settings = configured;
     backend.record.is_added = false;
     Save(backend);
@@ -64,7 +66,7 @@ void Backends::Reconfigure() {
   for (auto& [id, backend] : backends_) {
     const bool is_replaced = std::ranges::count(settings_.backends, backend.name(), &BackendSettings::name) != 0;
     const bool stays = backend.is_configured || (backend.record.is_added && !is_replaced && !settings_.ports.empty());
-    if (stays || backend.record.mode == Mode::kRemoved) continue;
+    if (stays || std::exchange(backend.record.has_left_file, true)) continue;
     backend.record.mode = Mode::kRemoved;
     Save(backend);
   }
@@ -85,6 +87,7 @@ std::optional<std::string> Backends::Add(const BackendSettings& added) {
   Backend& backend = known ? *known : Create(added);
   backend.record.settings = added;
   backend.record.mode = Mode::kServing;
+  backend.record.has_left_file = false;
   backend.record.is_added = !backend.is_configured;
   Save(backend);
   return std::nullopt;

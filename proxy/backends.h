@@ -20,10 +20,12 @@ struct Backend {
     Association check = 0;
     std::string id;  // by which other entries name it. It never changes. Version 3.0.0 has used the name.
     bool is_meeting_place = false;  // of the peers that go together
+    bool has_left_file = false;     // So it serves again if it is put back.
+    HealthCheck::Terms check_terms;
 
     static void Fields(auto& self, auto&& visit) {
       visit(self.settings, self.mode, self.health, self.is_added, self.check, Appended(self.id),
-            Appended(self.is_meeting_place));
+            Appended(self.is_meeting_place), Appended(self.has_left_file), Appended(self.check_terms));
     }
   };
 

@@ -50,6 +50,7 @@ class Batch {
   }
   void Delete(Kind kind, const auto& key) { Change(KeyOf(kind, key), std::nullopt); }
   void SetCheckpoint(const auto& checkpoint) { Encoder{checkpoint_.emplace()}(checkpoint); }
+  void ClearCheckpoint() { checkpoint_.emplace(); }
   void Order(sctp::Order order) { requests_.emplace_back(std::move(order)); }
   void Close(Association association, bool aborts) { requests_.emplace_back(Closing{association, aborts}); }
 

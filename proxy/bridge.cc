@@ -112,7 +112,8 @@ void Bridge::NoteArrival(const client::Message& message) {
 Instant Bridge::Step(bool has_port) {
   wake_at_ = kNever;
   if (!parked_.empty()) GiveParked();
-  Drain(backend_, &Bridge::FromBackend);
+  const bool is_stuck = !Drain(backend_, &Bridge::FromBackend);
+  if (reader_) shared_.readers.SetEndHidden(*reader_, is_stuck && MayHaveEnded());
   if (backend_.consumed != 0) shared_.batch.Consume(backend_.id, std::exchange(backend_.consumed, 0));
   if (backend_.is_finished() && HasSettled()) OnBackendGone();
   if (backend_.id == 0 && (has_port || ending_ != Ending::kNone)) SeekBackend();
@@ -134,16 +135,19 @@ Instant Bridge::Step(bool has_port) {
   return wake_at_;
 }
 
-// A busy leg gets only so much of one batch.
-void Bridge::Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&)) {
+// A busy leg gets only so much of one batch. Returns false if an event must wait.
+bool Bridge::Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&)) {
   constexpr size_t kMostInOneStep = 256;
   for (size_t count = 0; !leg.waiting.empty(); ++count) {
-    if (count == kMostInOneStep || shared_.batch.is_full()) return WakeAt(shared_.now);
+    if (count == kMostInOneStep || shared_.batch.is_full()) {
+      WakeAt(shared_.now);
+      break;
+    }
     client::Event& event = leg.waiting.front();
     if (auto* const message = std::get_if<client::Message>(&event.what)) {
-      if ((this->*pass)(*message) == Flow::kWaits) return;
+      if ((this->*pass)(*message) == Flow::kWaits) return false;
     } else if (auto* const failed = std::get_if<client::SendFailed>(&event.what)) {
-      if (OnReturned(leg, *failed) == Flow::kWaits) return;
+      if (OnReturned(leg, *failed) == Flow::kWaits) return false;
     } else if (const auto* const down = event.As<client::Down>()) {
       leg.end = {down->reason, down->abort_cause};
       is_changed_ = true;
@@ -151,6 +155,7 @@ void Bridge::Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&)) {
     leg.consumed = event.sequence;
     leg.waiting.pop_front();
   }
+  return true;
 }
 
 std::pair<uint16_t, uint16_t> Bridge::ports() const {
@@ -246,7 +251,7 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
   const bool is_false_start = !is_used_ && placement_.is_misplaced();
   const bool reaches_peer = peer_.is_up() && ending_ == Ending::kNone && !is_false_start;
   const bool is_behind = reaches_peer && !HasRoomToPeer();
-  if (reaches_peer ? is_behind && !MayPark(message) : Lacks(shared_.listing.has_room())) return Flow::kWaits;
+  if (reaches_peer ? is_behind && !MayPark() : Lacks(shared_.listing.has_room())) return Flow::kWaits;
   const bool is_left = leaving_ != Leaving::kNo || placement_.backend()->sheds_peers();
   if (!succession_.OnWritten(message, is_left)) return Flow::kUpkeep;
   if (!owed_.empty()) owed_.OnReceipt(Contract{}.KeyOfWrite(succession_.ProtocolOf(message), 0, message.payload));
@@ -262,10 +267,8 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
   return Flow::kForwarded;
 }
 
-// A radio node's Reset must follow all that its former core has sent, so its move would gain nothing.
-bool Bridge::MayPark(const client::Message& message) {
-  return succession_.is_moving() && shared_.batch.format() >= FormatLevel::k3_1 && !WhyNoMove() &&
-         !exec::IsRan(succession_.ProtocolOf(message)) && !Lacks(HasRoomInTable());
+bool Bridge::MayPark() {
+  return succession_.is_moving() && shared_.batch.format() >= FormatLevel::k3_1 && !Lacks(HasRoomInTable());
 }
 
 void Bridge::GiveParked() {

@@ -63,8 +63,6 @@ class Bridge final : private Succession::Ends {
   // Does what it can in this batch, and returns when it wants the next step though no event comes. It dials only if it
   // `has_port`: the peer's last bridge may still need that.
   Instant Step(bool has_port);
-  // The peer has come back, and waits for the source port.
-  void Hurry();
   void SetSourcePort(uint16_t port);  // while it has no leg to a backend
 
   Association peer() const override { return peer_.id; }
@@ -141,7 +139,7 @@ class Bridge final : private Succession::Ends {
   void WakeAt(Instant at) override { wake_at_ = std::min(wake_at_, at); }
   bool IsPast(Instant deadline) override;
 
-  void Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&));
+  bool Drain(Leg& leg, Flow (Bridge::*pass)(client::Message&));
   Flow FromPeer(client::Message& message);
   Flow FromBackend(client::Message& message);
   Flow OnReturned(const Leg& leg, client::SendFailed& failed);
@@ -152,7 +150,7 @@ class Bridge final : private Succession::Ends {
   bool HasRoomInTable() const;
   void SendToBackend(client::Message message, uint64_t context);
   Flow List(client::Message& message, std::string name, Reason reason);
-  bool MayPark(const client::Message& message);
+  bool MayPark();
   void GiveParked();
   void GiveOwed();
   void ExpireOwed();
@@ -165,6 +163,7 @@ class Bridge final : private Succession::Ends {
   void WatchBackend();
   void Leave(Leaving leaving);
   bool HasSettled();
+  bool MayHaveEnded() const;
   bool LooksLikeClose() const;
   bool IsVouchedFor() const;
   void OnBackendGone();
@@ -208,7 +207,6 @@ class Bridge final : private Succession::Ends {
   Instant probed_at_ = kLongAgo;
   std::optional<Instant> closing_since_;
   std::optional<Instant> leaving_since_;
-  std::optional<Instant> hurried_at_;
   std::optional<client::Ticket> last_sends_in_;  // before an abort: the first commit from that ticket on
   std::optional<uint64_t> owed_from_ = 0;        // the TSN from which some may not be on the present leg
   Instant wake_at_ = kNever;

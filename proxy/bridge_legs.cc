@@ -60,7 +60,8 @@ void Bridge::WatchBackend() {
     is_changed_ = true;
   }
   if (backend.died_at > backend_.opened_at) Leave(Leaving::kDead);
-  if ((backend.sheds_peers() || placement_.is_misplaced()) && ending_ == exec::Ending::kNone) Leave(Leaving::kAsked);
+  // A close waits for as long as the backend takes to read, so the operator must be able to end that too.
+  if (backend.sheds_peers() || (placement_.is_misplaced() && ending_ == exec::Ending::kNone)) Leave(Leaving::kAsked);
   if (leaving_ == Leaving::kNo) {
     if (is_ready() && backend.forgot_at > std::max(backend_.opened_at, probed_at_)) {
       probed_at_ = shared_.now;
@@ -68,7 +69,7 @@ void Bridge::WatchBackend() {
     }
     return;
   }
-  succession_.SetMoving(true);
+  if (ending_ == exec::Ending::kNone) succession_.SetMoving(true);
   if (!backend_.waiting.empty() && !leaving_since_) WakeAt(shared_.now);  // Those may be parked now.
   leaving_since_ = leaving_since_.value_or(shared_.now);
   if (leaving_ == Leaving::kDead || IsPast(*leaving_since_ + kLastAnswersWithin + shared_.settings.dead_after)) {
@@ -101,6 +102,11 @@ const char* Bridge::WhyNoMove() const {
   return is_used_ ? succession_.WhyNoMove() : nullptr;
 }
 
+// A killed program's leg ends only once we have taken all that it had sent.
+bool Bridge::MayHaveEnded() const {
+  return !backend_.is_up() || placement_.backend()->check.lost_at() > backend_.opened_at;
+}
+
 // A kernel ends the associations of a killed process as if that had closed them, but it ends the check's too.
 bool Bridge::LooksLikeClose() const {
   using enum client::CloseReason;
@@ -124,8 +130,12 @@ void Bridge::OnBackendGone() {
   const char* const objection = WhyNoMove();
   const bool is_close = objection ? LooksLikeClose() : IsVouchedFor();
   const bool is_over = ending_ != exec::Ending::kNone || objection || is_close;
-  // A program's own abort discards what it has not read. One that we leave may hang, or be stopped next.
-  if (reader_) EndReader(is_over && leaving_ == Leaving::kNo && (reason == kShutdown || reason == kApplicationAborted));
+  // A program's own abort discards what it has not read, and so may its answer to ours. One that we leave may hang, or
+  // be stopped next.
+  if (reader_) {
+    const bool is_harmless = reason == kShutdown || (reason == kApplicationAborted && reader_->unread.is_empty());
+    EndReader(is_over && leaving_ == Leaving::kNo && is_harmless);
+  }
   if (is_close && ending_ == exec::Ending::kNone)
     ending_ = reason == kShutdown ? exec::Ending::kShutdown : exec::Ending::kAbort;
   backend_ = {};
@@ -184,8 +194,6 @@ void Bridge::GiveUp(std::string_view why) {
                                 caller_.address(), caller_.port, why));
 }
 
-void Bridge::Hurry() { hurried_at_ = hurried_at_.value_or(shared_.now); }
-
 void Bridge::CloseLegs() {
   using exec::Ending;
   if (ending_ == Ending::kNone && peer_.is_finished() && !has_owed_to_give() &&
@@ -193,17 +201,11 @@ void Bridge::CloseLegs() {
     ending_ = peer_.end->reason == client::CloseReason::kShutdown ? Ending::kShutdown : Ending::kAbort;
     is_changed_ = true;
   }
-  const bool is_late = hurried_at_ && peer_.ended_at && IsPast(*hurried_at_ + 2 * shared_.settings.dead_after);
-  if (is_late && ending_ != Ending::kAbort) {
-    ending_ = Ending::kAbort;
-    is_changed_ = true;
-    WakeAt(shared_.now);
-  }
   if (ending_ == Ending::kNone) return;
   succession_.SetMoving(false);
   for (Leg* const leg : {&peer_, &backend_}) {
     if (!leg->is_up() || leg->closed_by >= ending_ || (leg == &peer_ && !parked_.empty())) continue;
-    if (is_late || MayClose(*leg)) Close(*leg, ending_);
+    if (MayClose(*leg)) Close(*leg, ending_);
   }
 }
 

@@ -24,8 +24,9 @@ sctp::Tuning TuningOfCheck(Duration dead_after) {
 }
 
 // A predecessor that had no association may just have seen it end.
-void HealthCheck::Inherit(Instant now, Association association, bool is_healthy) {
+void HealthCheck::Inherit(Instant now, Association association, Terms terms, bool is_healthy) {
   association_ = association;
+  terms_ = {terms.patience_ms, terms.first != 0 ? terms.first : association};
   if (association == 0) lost_at_ = now;
   if (association != 0 && is_healthy) wanted_at_ = kNever;
 }
@@ -33,11 +34,14 @@ void HealthCheck::Inherit(Instant now, Association association, bool is_healthy)
 Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration dead_after, Random& random,
                           Batch& batch) {
   if (context_ != 0) return kNever;
+  const auto patience_ms = static_cast<uint32_t>(dead_after / 1ms);
+  if (association_ != 0 && terms_.patience_ms != patience_ms) Confirm(dialled_at_ + kBetweenHandshakes);
   const Instant due = std::min(wanted_at_, std::max(routine_at_, heard_at + kBetweenHandshakes));
   if (now < due) return due;
   constexpr uint32_t kPorts = UINT16_MAX + 1 - PoolSettings::kFirstCheckPort;
   context_ = random.Next() | 1;
   dialled_at_ = now;
+  dialled_patience_ms_ = patience_ms;
   is_overtaken_ = false;
   wanted_at_ = routine_at_ = kNever;
   batch.Order({.kind = sctp::Order::Kind::kConnect,
@@ -52,10 +56,10 @@ Instant HealthCheck::Step(Instant now, const BackendSettings& backend, Duration 
 Association HealthCheck::OnUp(Instant now, Association association) {
   context_ = 0;
   wanted_at_ = kNever;
-  if (association_ != 0) return association;
-  association_ = association;
+  if (association_ != 0 && terms_.patience_ms == dialled_patience_ms_) return association;
+  terms_ = {dialled_patience_ms_, association_ != 0 ? terms_.first : association};
   opened_at_ = now;
-  return 0;
+  return std::exchange(association_, association);
 }
 
 HealthCheck::Finding HealthCheck::OnAnswered(Instant now, client::Answer answer) {

@@ -20,7 +20,15 @@ class HealthCheck {
     kSilent,
   };
 
-  void Inherit(Instant now, Association association, bool is_healthy);
+  // Of its association. Version 3.0.0 has left them zero.
+  struct Terms {
+    uint32_t patience_ms = 0;  // which its timers have. Another takes its place when the setting changes.
+    Association first = 0;     // of those that have taken each other's place
+
+    static void Fields(auto& self, auto&& visit) { visit(self.patience_ms, self.first); }
+  };
+
+  void Inherit(Instant now, Association association, Terms terms, bool is_healthy);
   // Returns the association that it needs no more, or zero.
   Association OnUp(Instant now, Association association);
   Finding OnAnswered(Instant now, client::Answer answer);
@@ -38,7 +46,8 @@ class HealthCheck {
 
   bool Awaits(uint64_t context) const { return context != 0 && context == context_; }
   Association association() const { return association_; }
-  bool HasStoodSince(Association leg) const { return association_ != 0 && association_ < leg; }
+  Terms terms() const { return terms_; }
+  bool HasStoodSince(Association leg) const { return association_ != 0 && terms_.first < leg; }
   bool was_brief() const { return was_brief_; }
   Instant lost_at() const { return lost_at_; }  // the last sign that the backend's process had gone
   void NoteLoss(Instant now) { lost_at_ = now; }
@@ -47,7 +56,9 @@ class HealthCheck {
 
  private:
   Association association_ = 0;
-  uint64_t context_ = 0;       // of the handshake that is under way
+  Terms terms_;
+  uint64_t context_ = 0;  // of the handshake that is under way
+  uint32_t dialled_patience_ms_ = 0;
   bool was_brief_ = false;     // its last association
   bool is_overtaken_ = false;  // that handshake, by a peer's
   Instant dialled_at_ = kLongAgo;

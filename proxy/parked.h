@@ -6,9 +6,9 @@
 
 namespace hitless::proxy {
 
-// The backends' messages for a peer that is behind while it is moved. They wait in the table, and not in the mailbox,
-// so that the old leg can end and the replay's answers can be read. Otherwise the peer would be missing at its new
-// backend, which would discard what others send it.
+// The backends' messages for a peer that is behind while its leg ends or it is moved. They wait in the table, and not
+// in the mailbox, so that the old leg's end is dealt with and the replay's answers can be read. Otherwise its copies
+// would not be listed, and the peer would be missing at its new backend, which would discard what others send it.
 class Parked {
  public:
   struct Item {

@@ -19,6 +19,14 @@ bool Pool::IsOwnCheckpoint(ByteView stored) {
   return DecodeFields(stored, checkpoint) && checkpoint.copies.second < kMostSeconds && checkpoint.copies.run % 2 == 1;
 }
 
+bool Pool::IsOwnTable(const client::Entries& oldest) {
+  bool has_any = false;
+  const auto note = [&](const auto&) { has_any = true; };
+  ForEach<Backend::Record>(oldest, Kind::kBackend, IdOf, note);
+  ForEach<SourcePorts::Entry>(oldest, Kind::kSourcePort, std::mem_fn(&SourcePorts::Entry::port), note);
+  return has_any;
+}
+
 Pool::Checkpoint Pool::CheckpointIn(const client::Resumed& resumed) {
   Checkpoint checkpoint;
   if (IsOwnCheckpoint(resumed.checkpoint)) DecodeFields(resumed.checkpoint, checkpoint);
@@ -85,10 +93,6 @@ Pool::Slot& Pool::Enter(std::unique_ptr<Bridge> bridge) {
   std::vector<Slot*>& users = by_source_port_[slot.bridge->source_port()];
   const auto peer_of = [](const Slot* each) { return each->bridge->peer(); };
   users.insert(std::ranges::upper_bound(users, slot.bridge->peer(), {}, peer_of), &slot);
-  for (Slot* const earlier : std::span(users).first(users.size() - 1)) {
-    earlier->bridge->Hurry();
-    Wake(*earlier);
-  }
   Wake(slot);
   return slot;
 }
@@ -109,6 +113,7 @@ void Pool::Remove(Slot& slot) {
     by_source_port_.erase(port);
     source_ports_.Release(port);
   } else {
+    users.front()->bridge->placement().BeginSeeking();  // It may have waited long for the port.
     Wake(*users.front());
   }
   timers_.erase({slot.wake_at, peer});
@@ -243,6 +248,19 @@ void Pool::StepBridges() {
   if (were_moving && successions_.moving.empty()) WakeAll(/*only_held_up=*/true);
 }
 
+// The pool has left the file, and nothing more can come.
+bool Pool::IsSpent() const {
+  return host_.settings.ports.empty() && backends_.size() == 0 && slots_.empty() && events_.empty() &&
+         !strays_.has_any() && listing_.size() == 0 && checkpoint_.listening.empty();
+}
+
+// The run of its copies ends with it, and so stays whole without any hold. Returns whether the table is clear.
+bool Pool::ForgetAll() {
+  readers_.ForgetAll();
+  readers_.Store();
+  return source_ports_.ForgetIdle() && readers_.is_stored();
+}
+
 // Fills the batch, and returns when it wants the next.
 Instant Pool::Decide() {
   const bool is_new_second = clock_.Tick(now_);
@@ -256,7 +274,11 @@ Instant Pool::Decide() {
   due = std::min(due, strays_.Step());
   readers_.Store();
   const bool listens_anew = listeners_.Step(now_, backends_.takes_peers());
-  if (copies_.Save(is_new_second, time_) || listens_anew) {
+  const bool has_moved_on = copies_.Save(is_new_second, time_) || listens_anew;
+  if (IsSpent()) {
+    if (!ForgetAll()) return now_;
+    if (std::exchange(has_checkpoint_, false)) batch_.ClearCheckpoint();
+  } else if (!std::exchange(has_checkpoint_, true) || has_moved_on) {
     checkpoint_.copies = copies_.position();
     checkpoint_.doubted_through = readers_.doubted_through;
     batch_.SetCheckpoint(checkpoint_);

@@ -23,6 +23,8 @@ class Pool {
 
   // Whether a pool has written that checkpoint, and no application. To mistake one that fits loses no message.
   static bool IsOwnCheckpoint(ByteView stored);
+  // The same for its table, by the entries that were written least recently. No application's passes for a pool's.
+  static bool IsOwnTable(const client::Entries& oldest);
 
   // These must wait while `is_held_up`.
   void OnEvents(Instant now, int64_t time, std::span<client::Event> events);
@@ -70,6 +72,8 @@ class Pool {
   void WakeAll(bool only_held_up);
   void StepBridges();
   void StepBridge(Slot& slot);
+  bool IsSpent() const;
+  bool ForgetAll();
   Instant Decide();
 
   Host host_;
@@ -97,6 +101,7 @@ class Pool {
   absl::btree_set<std::pair<Instant, Association>> timers_;
   std::deque<client::Event> events_;  // that no batch has had room for
   bool is_held_up_ = false;
+  bool has_checkpoint_ = true;
 };
 
 }  // namespace hitless::proxy

@@ -7,6 +7,7 @@ namespace {
 // The kernel of a killed program acknowledges and discards what comes on a leg, until its own sends there are
 // acknowledged. It may retransmit those only after RTO.Max (RFC 9260, 16).
 constexpr Duration kDeadLegLingersFor = 60s;
+constexpr Unread::Span kAllSeconds{0, UINT32_MAX};
 
 }  // namespace
 
@@ -52,6 +53,11 @@ void Readers::OnSent(Reader& reader, size_t bytes) {
   reader.is_final = false;
 }
 
+void Readers::SetEndHidden(Reader& reader, bool is_hidden) {
+  const Second shows_before = clock_.second() + SecondsIn(kDeadLegLingersFor + settings_.dead_after);
+  reader.hidden_before = is_hidden ? UINT32_MAX : std::min(reader.hidden_before, shows_before);
+}
+
 bool Readers::HasFinalWindow(Reader& reader) {
   if (reader.unread.is_empty()) return true;
   if (!reader.is_final) Ask(reader);
@@ -87,7 +93,7 @@ void Readers::Close(Reader& reader) {
 
 void Readers::Lose(Reader& reader) {
   Close(reader);
-  Hold(reader, Unread::Span{0, UINT32_MAX});
+  Hold(reader, kAllSeconds);
   reader.record.state = State::kLost;
   verdicts_.lost_readers.push_back(reader.record.leg);
 }
@@ -96,6 +102,10 @@ void Readers::OnDeathOf(const std::string& backend) {
   for (auto& [leg, reader] : readers_) {
     if (reader.record.state == State::kClosed && reader.record.backend == backend) Lose(reader);
   }
+}
+
+void Readers::ForgetAll() {
+  for (const auto& [leg, reader] : std::exchange(readers_, {})) changed_.insert(leg);
 }
 
 // A lost reader's hold must last until the gateway has swept its last block.
@@ -113,7 +123,7 @@ void Readers::OnTick() {
   for (auto each = readers_.begin(); each != readers_.end();) {
     auto& [leg, reader] = *each;
     if (reader.record.state == State::kOpen) {
-      Hold(reader, reader.unread.Late(now, ring_seconds()));
+      Hold(reader, now < reader.hidden_before ? kAllSeconds : reader.unread.Late(now, ring_seconds()));
       const bool is_due = !reader.unread.is_empty() && (now <= reader.unread.last_sent_in() + Unread::kReadInTime ||
                                                         (now + leg) % kIdleIsAskedEvery == 0);
       if (is_due) Ask(reader);

@@ -42,6 +42,7 @@ class Readers {
   struct Reader {
     Record record;
     Unread unread;
+    Second hidden_before = 0;  // All its copies are held until then.
     bool is_asked = false;
     bool is_final = false;  // Nothing has been sent since the last question, and nothing was unacknowledged then.
     std::optional<client::Ticket> asks_behind;  // It is asked once that commit is accepted.
@@ -61,11 +62,14 @@ class Readers {
   void CloseUninherited();                                       // A proxy of version 3.0.0 has seen those end.
   void OnCopied(Reader& reader) { reader.unread.OnCopied(clock_.second()); }  // ahead of that message's OnSent
   void OnSent(Reader& reader, size_t bytes);
+  // While messages that wait may hide the end of its leg, no copy of it is too old to be needed.
+  void SetEndHidden(Reader& reader, bool is_hidden);
   // Whether its window is known from after the last send was acknowledged. Ask again until it is.
   bool HasFinalWindow(Reader& reader);
   void Close(Reader& reader);
   void Lose(Reader& reader);
   void OnDeathOf(const std::string& backend);
+  void ForgetAll();  // once none is open
   void NoteNeverSent(Association leg, uint64_t tsn) { verdicts_.never_sent.push_back({leg, tsn}); }
 
   void OnTick();

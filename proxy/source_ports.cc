@@ -121,6 +121,11 @@ void SourcePorts::Release(uint16_t port) {
   if (idle_ports_.size() > kMostIdlePorts) Forget(idle_ports_.begin()->second);
 }
 
+bool SourcePorts::ForgetIdle() {
+  while (!idle_ports_.empty() && !batch_.is_full()) Forget(idle_ports_.begin()->second);
+  return idle_ports_.empty();
+}
+
 void SourcePorts::Forget(uint16_t port) {
   Hold(port);
   by_caller_.erase(slots_.at(port).entry.caller);

@@ -46,6 +46,7 @@ class SourcePorts {
   std::optional<uint16_t> Assign(const Caller& caller);
   void Hold(uint16_t port);
   void Release(uint16_t port);
+  bool ForgetIdle();  // Returns false if the batch is full first.
   // Another application has it.
   void Ban(uint16_t port) { banned_.insert(port); }
   bool IsUsable(uint16_t port) const;

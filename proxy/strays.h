@@ -25,6 +25,7 @@ class Strays {
   // Returns when it wants the next.
   Instant Step();
   bool is_empty() const { return events_.empty() && closings_.empty(); }
+  bool has_any() const { return !is_empty() || !known_.empty(); }
 
  private:
   struct Known {

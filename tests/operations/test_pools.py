@@ -174,6 +174,24 @@ def test_a_pool_that_one_machine_has_begun_is_added_on_the_other(pool):
     await_protection(site.a, site.b)
 
 
+def test_a_pool_that_leaves_the_files_by_restarts_closes_its_peers_and_frees_its_mailbox(pool):
+    site = pool.site
+    pool.open_peers()
+    for gateway in sorted((site.a, site.b), key=lambda each: each.status()["role"] == "primary"):
+        gateway.config.write_text(gateway.config.read_text().replace("servers", "renamed"))
+        gateway.process.terminate()
+        assert gateway.process.wait() == 0
+        gateway.start()
+        eventually(lambda: gateway.status().get("role") == "standby")
+    eventually(lambda: len(pool.events(CLOSED)) == PEERS)
+
+    def is_left_behind():
+        former = [each for each in site.a.status()["applications"] if each["name"] == "servers"]
+        return any(each["table_entries"] or each["checkpoint_size"] or each["attached"] for each in former)
+
+    eventually(lambda: not is_left_behind())
+
+
 def test_with_no_backend_peers_are_closed_and_refused_and_their_messages_listed(pool):
     site = pool.site
     pool.open_peers()

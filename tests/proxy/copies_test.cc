@@ -144,6 +144,78 @@ TEST_F(Copying, ClosedLegIsListedIfItsBackendDiesMinutesLater) {
   EXPECT_THAT(Lost(), ElementsAre(leg));
 }
 
+class BehindItsBackend : public Copying {
+ protected:
+  // The backend has read all, and its last message has no room at the peer.
+  Bridge& OpenAndFallBehind() {
+    Bridge& bridge = OpenWithData();
+    batch.full = bridge.peer();
+    Say(bridge, bridge.backend_leg(), Saying(kData));
+    Run(1ms);
+    return bridge;
+  }
+  bool HoldsAll() const {
+    return std::ranges::any_of(readers.holds(), [](const auto& each) { return each.through_second == UINT32_MAX; });
+  }
+};
+
+TEST_F(BehindItsBackend, PeerThatCannotBeMovedHasItsCopiesListedAtOnce) {
+  settings.on_move = OnMove::kClose;
+  Bridge& bridge = OpenAndFallBehind();
+  const Association leg = bridge.backend_leg();
+  RestartBackend();
+  Run(200ms);
+  EXPECT_THAT(Lost(), ElementsAre(leg));
+  EXPECT_FALSE(IsClosed(bridge.peer())) << "It has yet to get the backend's last message.";
+  batch.full = 0;
+  Run(10ms);
+  EXPECT_EQ(batch.sends().back().association, bridge.peer());
+  EXPECT_TRUE(IsClosed(bridge.peer()));
+}
+
+TEST_F(BehindItsBackend, PeerHasAllItsCopiesHeldWhileTheEndOfItsLegCannotBeReached) {
+  OpenAndFallBehind();
+  budget.limit = 0;
+  Run(2s);
+  EXPECT_FALSE(HoldsAll());
+  RestartBackend();
+  Run(5min);
+  EXPECT_TRUE(HoldsAll());
+}
+
+TEST_F(BehindItsBackend, OrWhileAKilledProgramsKernelStillHasMessagesForIt) {
+  OpenAndFallBehind();
+  EndCheck();
+  Run(5min);
+  EXPECT_TRUE(HoldsAll());
+  batch.full = 0;
+  Run(70s);
+  EXPECT_FALSE(HoldsAll()) << "The leg has outlasted what a dead one can.";
+}
+
+TEST_F(Copying, UnreadMessagesAreListedWhenWeAbortTheirLeg) {
+  Bridge& bridge = OpenWithData();
+  const Association leg = bridge.backend_leg();
+  EndPeer(bridge, client::CloseReason::kPeerAborted);
+  Run(1ms);
+  EndLeg(bridge, client::CloseReason::kApplicationAborted);
+  Run(200ms);
+  EXPECT_THAT(Lost(), ElementsAre(leg));
+}
+
+TEST_F(Copying, ForcedDrainEndsACloseThatAHungBackendHoldsUp) {
+  Bridge& bridge = OpenWithData();
+  EndPeer(bridge);
+  const auto is_abort = [](const auto& each) {
+    return std::holds_alternative<Batch::Closing>(each) && std::get<Batch::Closing>(each).aborts;
+  };
+  Run(1min);
+  EXPECT_TRUE(std::ranges::none_of(batch.requests(), is_abort));
+  backends.Execute({Command::Kind::kEmpty, {"one"}});
+  Run(2 * settings.dead_after);
+  EXPECT_TRUE(std::ranges::any_of(batch.requests(), is_abort));
+}
+
 TEST_F(Copying, RingOutlastsALegThatAKilledProgramsKernelKeepsOpen) {
   settings.retain_for = 1s;
   OpenWithData();

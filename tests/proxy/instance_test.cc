@@ -125,6 +125,24 @@ TEST_F(InsideTheGate, ProxyWithoutCopiesHoldsUpNoDropOfThem) {
   EXPECT_FALSE(own.server.RetainedOf("app")->may_have_ended());
 }
 
+TEST_F(InsideTheGate, PoolThatHasLeftTheFileLeavesNeitherTableNorCheckpoint) {
+  const AssociationId peer = own.replica->Open();
+  Run();
+  const mailbox::Store& store = own.replica->mailboxes;
+  Bytes entries;
+  store.FindTable("app")->Pack(0, {}, entries);
+  EXPECT_TRUE(Pool::IsOwnTable(client::Entries(entries)));
+  EXPECT_TRUE(Pool::IsOwnCheckpoint(store.PositionOf("app").checkpoint));
+
+  instance.Reconfigure({.name = "app"});
+  own.replica->Close(peer);
+  Run(3s);
+  entries.clear();
+  store.FindTable("app")->Pack(0, {}, entries);
+  EXPECT_THAT(entries, ::testing::IsEmpty());
+  EXPECT_THAT(store.PositionOf("app").checkpoint, ::testing::IsEmpty());
+}
+
 TEST_F(InsideTheGate, CommandIsDoneOnlyOnceItIsCommitted) {
   own.gate_shut = true;
   Drain();

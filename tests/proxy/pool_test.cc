@@ -40,6 +40,35 @@ TEST_F(Straying, UnwantedLegStaysOpenUntilItsBackendHasHadTimeToAcceptIt) {
   EXPECT_TRUE(IsClosed(70));
 }
 
+TEST_F(Bridges, BackendThatIsPutBackInTheFileServesThoughItsPeersWereStillLeaving) {
+  OpenActive();
+  const auto configured = std::exchange(settings.backends, {BackendAt("typo", "192.0.2.99")});
+  backends.Reconfigure();
+  settings.backends = configured;
+  backends.Reconfigure();
+  EXPECT_TRUE(backends.WithId("one").takes_peers());
+}
+
+TEST_F(Bridges, OperatorsRemovalOutlastsAReload) {
+  OpenActive();
+  backends.Execute({Command::Kind::kRemove, {"one"}});
+  backends.Reconfigure();
+  EXPECT_FALSE(backends.WithId("one").takes_peers());
+}
+
+TEST_F(Bridges, CheckIsReplacedOnceWhenItsPatienceChangesAndStillVouchesForOlderLegs) {
+  const Association leg = OpenActive().backend_leg();
+  const HealthCheck& check = backends.WithId("one").check;
+  const Association former = check.association();
+  const size_t dialled = checks;
+  settings.dead_after = 30s;
+  Run(5s);
+  EXPECT_EQ(checks, dialled + 1);
+  EXPECT_NE(check.association(), former);
+  EXPECT_THAT(backends.TakeSpentChecks(), ::testing::ElementsAre(former));
+  EXPECT_TRUE(check.HasStoodSince(leg));
+}
+
 TEST_F(Bridges, PoolThatCannotListenSaysSoAndAsksAgain) {
   std::vector<uint16_t> ordered;
   Listeners listeners(settings, batch, *this, ordered);

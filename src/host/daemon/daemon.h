@@ -82,7 +82,7 @@ class Daemon {
   void SaveNote(std::function<absl::Status()> write);
   void HeedArbiterNote();
   void KeepBlocks(Instant now);
-  void EndRetiredPools(Instant now);
+  void TendRetiredPools(Instant now);
   bool KeepBackups(Instant now);  // Returns false while it waits for the arbiter.
   void ResumeMaintenance(const std::optional<std::string>& reason);
   void ReportRepairs();

@@ -65,15 +65,30 @@ absl::Status Pools::Follow(const Config& config) {
       thread->Reconfigure(pool);
       continue;
     }
-    absl::StatusOr<std::unique_ptr<PoolThread>> started = PoolThread::Start(config, pool, log_);
-    if (!started.ok()) return started.status();
-    std::shared_ptr<PoolThread> thread = *std::move(started);
-    const std::lock_guard lock(mutex_);
-    thread->SetFormat(format_);
-    thread->SetBesidePrimary(is_beside_primary_);
-    threads_[pool.name].swap(thread);
+    if (absl::Status started = Start(pool); !started.ok()) return started;
   }
   return absl::OkStatus();
+}
+
+absl::Status Pools::Start(const proxy::PoolSettings& pool) {
+  absl::StatusOr<std::unique_ptr<PoolThread>> started = PoolThread::Start(config_, pool, log_);
+  if (!started.ok()) return started.status();
+  std::shared_ptr<PoolThread> thread = *std::move(started);
+  const std::lock_guard lock(mutex_);
+  thread->SetFormat(format_);
+  thread->SetBesidePrimary(is_beside_primary_);
+  threads_[pool.name].swap(thread);
+  return absl::OkStatus();
+}
+
+// The file may have given its name to an application.
+void Pools::Retire(const std::string& name) {
+  const std::lock_guard changing(changing_);
+  const bool is_applications = config_.node.sctp.Applications().contains(name) ||
+                               std::ranges::count(config_.applications, name, &ApplicationConfig::name) != 0;
+  if (is_applications || Runs(name) || !Start({.name = name}).ok()) return;
+  const std::lock_guard lock(mutex_);
+  retired_.insert(name);
 }
 
 void Pools::End(const std::string& name) {

@@ -16,6 +16,8 @@ class Pools {
   // Starts or changes each. One that the file no longer has is *retired*: it goes on without backends, and so closes
   // its peers.
   absl::Status Follow(const Config& config);
+  // The same for one that the pair has stored, and that this process has never had in its file.
+  void Retire(const std::string& name);
   void End(const std::string& name);  // if it is still retired
   // The body is {"pool": NAME, "verb": VERB, "backend": NAME}, and for `add` also "address" and "weight".
   AdminReply Execute(const AdminRequest& request);
@@ -28,6 +30,7 @@ class Pools {
 
  private:
   std::shared_ptr<PoolThread> Find(const std::string& name) const;
+  absl::Status Start(const proxy::PoolSettings& pool);
 
   EventLog& log_;
   std::mutex changing_;  // for the next one

@@ -86,6 +86,8 @@ add_test(NAME sim.proxies_through_faults COMMAND hitless-sim --class proxy --see
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)
 add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops --seeds 300 --reach
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")
+add_test(NAME sim.stops_without_losing_a_copy_in_other_modes COMMAND hitless-sim --class stops --settings varied --seeds 300
+         --reach "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")
 add_test(NAME sim.bears_a_bad_disk_without_the_arbiter COMMAND hitless-sim --class outage --seeds 150 --reach
          "outage: WAL written again")
 add_test(NAME sim.keeps_every_sack_with_the_shipped_settings COMMAND hitless-sim --class disks --settings shipped
@@ -120,6 +122,7 @@ add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class 
 add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --settings varied --seed 5100036 --seeds 8
          --reach "load: packets waited" "fault: crash")
 add_test(NAME sim.rejoins_while_a_storm_fills_the_link COMMAND hitless-sim --stall rejoin-in-a-storm --seeds 3)
+add_test(NAME sim.lets_no_peer_time_out_at_a_power_cut_in_a_storm COMMAND hitless-sim --stall power-cut-in-a-storm --seeds 12)
 add_test(NAME sim.keeps_calls_and_standby_through_a_large_commit COMMAND hitless-sim --stall large-commit --seeds 8)
 add_test(NAME sim.keeps_up_through_a_hiccup_at_the_peak COMMAND hitless-sim --stall hiccup --seeds 3)
 add_test(NAME sim.serves_a_bystander_while_holes_fill COMMAND hitless-sim --stall holes-fill --seeds 3)

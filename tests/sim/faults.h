@@ -83,6 +83,7 @@ class Faults {
   void Restart(Machine& machine);
   void RestartOnceGone(Machine& machine, const Gateway* gateway);
   void DamageDisk(Machine& machine);
+  void StrikeDisk(Machine& machine, const Action& fault);
   void CutWire(Wire wire, Place place, bool inbound, bool outbound, Duration length);
   Duration DrawLength();
   bool single() const { return site_.circumstances.single_faults; }

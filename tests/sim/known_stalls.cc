@@ -140,7 +140,7 @@ void PausePrimaryAmidBursts(Site& site, Variant /*variant*/) {
   }
 }
 
-// The three that follow are mended, and have no control.
+// The four that follow pass, and have no control.
 
 // journal/back-pressure.md
 void PrepareStormOnAThinLink(Plan& plan, Variant /*variant*/) {
@@ -159,6 +159,30 @@ void RestartPrimary(Site& site, Variant /*variant*/) {
   site.Start(primary);
   for (const Instant limit = site.run.now() + 30s; !site.IsProtected(); Pass(site, 50ms))
     site.run.Require(site.run.now() < limit, "the mate does not catch up while the storm lasts");
+}
+
+// journal/bug-power-cut-in-a-storm.md. These are the slowest processor and link of `storms`, and its highest load.
+void PrepareWorstStorm(Plan& plan, Variant /*variant*/) {
+  constexpr int kPeers = 18, kTimesCapacity = 5;
+  constexpr Duration kPerPacket = 160us;
+  PeerProfile peer = plan.peers.front();
+  peer.listens = false;
+  peer.heartbeat_interval = 300ms;
+  peer.give_up_after = 1200ms;
+  peer.fragment_size = 1200;
+  SetPeers(plan, kPeers, peer);
+  plan.correspondence.largest = 300;
+  plan.storm = {.per_packet = kPerPacket, .between_writes = 3 * kPerPacket * kPeers / kTimesCapacity};
+  plan.weather[Index(Wire::kLink)].per_byte = 1us;
+}
+
+void CutPowerAtAnyMoment(Site& site, Variant /*variant*/) {
+  Pass(site, site.run.dice.Between(500ms, 3s));
+  Machine& primary = *site.primary();
+  site.run.Trace("fault", "power loss: {}", Name(primary.place));
+  site.PowerOff(primary);
+  Pass(site, 4s);
+  site.Start(primary);
 }
 
 // journal/bug-hiccup-collapses-the-peak.md. These are a hundredth of the peak, on a processor that has little to spare.
@@ -335,6 +359,7 @@ const std::map<std::string, KnownStall>& KnownStalls() {
       {"memory-alone", {PrepareMemoryAlone, CutPowerBeforeASlowFirstSync}},
       {"mute-holder", {PrepareOneAddress, MutePrimary}},
       {"rejoin-in-a-storm", {PrepareStormOnAThinLink, RestartPrimary}},
+      {"power-cut-in-a-storm", {PrepareWorstStorm, CutPowerAtAnyMoment}},
       {"hiccup", {PreparePeak, TakeAThirdOfTheProcessor}},
       {"large-commit", {PrepareLargeCommit, CommitAtOnce}},
   };

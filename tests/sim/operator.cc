@@ -12,6 +12,7 @@ void GiveUpAwaitedMachines(Site& site) {
   for (const std::string& name : primary->gateway()->status().spools_wait_for) {
     site.run.Trace("fault", "{} is given up", name);
     site.run.Count("fault: given up");
+    site.circumstances.stored_copy_lost_at = site.run.now();
     primary->gateway()->AskToGiveUp(name);
   }
 }

@@ -181,7 +181,8 @@ class Ledger : public Witness {
   void OnVouchedFor(uint32_t letter);
   void CheckStall(const Entry& entry, Conversation conversation);
   bool IsDestroyed(const Entry& entry) const;
-  bool MayLackLatestCopy() const;
+  bool HasLostStoredCopySince(Instant instant) const { return circumstances_.stored_copy_lost_at >= instant; }
+  bool MayLackLatestCopy(const Entry& entry) const;
   // Its writer knows that its library may not give it the notice.
   bool MayBeLeftToSpool(const Entry& entry) const;
   bool IsInboundSettled(const Entry& entry) const;

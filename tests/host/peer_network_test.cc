@@ -281,10 +281,9 @@ TEST_F(StarvedWorker, LoopSendsWhatLagsAndStillSeesAHang) {
   pool.Dispatch(start);
   for (int count = 0; count < 50; ++count) network.Send({{Address(5), Address(6), Ports().sctp_udp}, Bytes(100)}, 0);
   EXPECT_EQ(backlog_after_turn(start), 50u);
+  const Instant woken = Now();  // The job is due by the real clock, which on a slow host is long past `start`.
   EXPECT_EQ(backlog_after_turn(start + 5ms), 50u);
-  // A step that ends is due again by the real clock, which a slow host may have taken past any time that we choose.
-  for (int turn = 0; turn < 50 && network.sender().backlog() > 0; ++turn) backlog_after_turn(Now() + 20ms);
-  EXPECT_EQ(network.sender().backlog(), 0u);
+  EXPECT_EQ(backlog_after_turn(woken + 20ms), 0u);
   EXPECT_FALSE(pool.Hangs(start + 200ms));
   EXPECT_TRUE(pool.Hangs(start + 400ms));
 }

@@ -1,5 +1,7 @@
 #include "host/packets/packet_ring.h"
 
+#include <linux/if_packet.h>
+#include <net/if.h>
 #include <poll.h>
 #include <sys/epoll.h>
 
@@ -57,6 +59,26 @@ class Rings : public Site {
   void Send(const Bytes& content) {
     const OutgoingPacket packet = {{RouteOf(kPeer, kA, ours_->transport()), content}, theirs_->sender(0)};
     SendSome(std::array{&packet}, /*in_gso_batches=*/false, /*too_late=*/[] { return false; });
+  }
+
+  // From the peer to A, as a whole frame of that VLAN.
+  void SendTagged(const Bytes& content, uint8_t vlan) {
+    Bytes frame = {2, 0, 0, 0, 0, 0x0a, 2, 0, 0, 0, 0, 0x64, 0x81, 0, 0xa0, vlan};
+    ASSERT_EQ(content.size(), 100u) << "the headers say so";
+    if (ipv4()) {
+      Append(frame, Bytes{0x08, 0, 0x45, 0, 0, 120, 0, 0, 0, 0, 64, IPPROTO_SCTP, 0xf5, 0x9c});
+      for (const uint8_t host : {kPeer, kA}) Append(frame, Bytes{192, 0, 2, host});
+    } else {
+      Append(frame, Bytes{0x86, 0xdd, 0x60, 0, 0, 0, 0, 100, IPPROTO_SCTP, 64});
+      Append(frame, Bytes{0x20, 0x01, 0x0d, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x01, 0x00});
+      Append(frame, Bytes{0x20, 0x01, 0x0d, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x00, 0x01});
+    }
+    Append(frame, content);
+    peer_.Enter();
+    const FileDescriptor socket = peer_.Socket(AF_PACKET, SOCK_RAW, 0);
+    const sockaddr_ll to = {.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex("eth0"))};
+    ASSERT_GT(sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+              0);
   }
 
   // It waits for `expected` packets, and then takes whatever else is there.
@@ -152,6 +174,54 @@ TEST_P(Rings, HostsFirewallDecidesWhatARingGets) {
     Send(refused);
     Send(passed);
     EXPECT_EQ(Arrivals(PacketQueue::kEstablished, 1), std::vector<Bytes>{passed});
+  }
+}
+
+TEST_P(Rings, TakeNoFrameOfAnotherVlan) {
+  OpenBothEnds(Transport::kIp);
+  const Bytes foreign = PacketOf(ChunkType::kSack), ours = PacketOf(ChunkType::kData);
+  SendTagged(foreign, 7);
+  SendTagged(ours, 0);  // This tag has only a priority.
+  EXPECT_EQ(Arrivals(PacketQueue::kEstablished, 1), std::vector<Bytes>{ours});
+}
+
+TEST_P(Rings, FallQuietAndWorkAgainAfterTheInterfaceHasBeenDown) {
+  const Bytes data = PacketOf(ChunkType::kData);
+  const PacketSource source = rings_->source(PacketQueue::kEstablished);
+  for (const Transport transport : kTransports) {
+    OpenBothEnds(transport);
+    a_.Run("sysctl -qw net.ipv6.conf.eth0.keep_addr_on_down=1; ip link set eth0 down; ip link set eth0 up");
+    source.read(space_, [](auto) {});
+    pollfd watched = {source.descriptor, POLLIN};
+    ASSERT_EQ(poll(&watched, 1, 0), 0);
+    EXPECT_TRUE(Eventually([&] {
+      Send(data);
+      return !Arrivals(PacketQueue::kEstablished, 0).empty();
+    }));
+    Send(PacketOf(ChunkType::kCookieEcho));  // No DATA is on its way behind this.
+    ASSERT_EQ(Arrivals(PacketQueue::kCookies, 1).size(), 1u);
+    Arrivals(PacketQueue::kEstablished, 0);
+  }
+}
+
+TEST_P(Rings, FenceStopsWhatTheirSocketsSend) {
+  const Bytes data = PacketOf(ChunkType::kData);
+  for (const Transport transport : kTransports) {
+    OpenBothEnds(transport);
+    const auto arrives = [&](uint32_t mark, int within_ms) {
+      const OutgoingPacket packet = {{RouteOf(kA, kPeer, transport), data}, ours_->sender(0), mark};
+      SendSome(std::array{&packet}, /*in_gso_batches=*/false, /*too_late=*/[] { return false; });
+      pollfd watched = {theirs_->source(PacketQueue::kEstablished).descriptor, POLLIN};
+      return poll(&watched, 1, within_ms) == 1 && theirs_->Receive(PacketQueue::kEstablished, space_, [](auto) {}) > 0;
+    };
+    const uint32_t before = gateway_->mark();
+    EXPECT_TRUE(arrives(before, 5000));
+    gateway_->SetFence(Now());
+    EXPECT_FALSE(arrives(gateway_->mark(), 100));
+    gateway_->SetFence(kLongAgo);
+    gateway_->SetFence(kNever);
+    EXPECT_FALSE(arrives(before, 100));
+    EXPECT_TRUE(arrives(gateway_->mark(), 5000));
   }
 }
 

@@ -88,9 +88,8 @@ class Copy:
 def _target_of(test):
     if test.startswith("sim."):
         return "hitless-sim"
-    return (
-        "programs" if test.startswith("drills/") or test in ("operations", "exec_pair", "daemon") else f"{test}_tests"
-    )
+    has_daemons = test.startswith(("drills/", "disks.")) or test in ("operations", "exec_pair", "daemon", "client")
+    return "programs" if has_daemons else f"{test}_tests"
 
 
 def _plant(mutants, folder):

@@ -127,7 +127,7 @@ def play(args):
     with open("watched.json", "w") as file:
         json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status, settled=settled), file)
     if not settled:
-        rig.sh("ls -lR disk-?/state > disks.txt")
+        rig.sh("ls -lR disk-?/state > disks.txt || true")  # A file may go meanwhile.
     run.write_parked_sends(site)
     site.kill(sorted(site.procs, key=lambda name: name != "wire"))
     run.write_exact_spools(site)

@@ -1,6 +1,6 @@
 # `feed` gave a message about a UE to a later association
 
-Found by reading, as a lead of 3.1.0. Status: mended.
+Found by reading, as a lead of 3.1.0, and by the outside test of the connectors (connect-4). Status: mended.
 
 **How it showed.** Downlink for a radio node that had gone was set aside as `unsent`. `feed --all` sent it on the node's next association, where its identifiers were free for other subscribers. Uplink reached the core in the same way.
 

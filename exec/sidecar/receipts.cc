@@ -118,7 +118,7 @@ Receipts::Id Receipts::KeepAnswer(const Association& association, const client::
 
 void Receipts::KeepCopy(const Association& association, const client::Message& message) {
   if (!context_.retainer.keeps_copies()) return context_.aside.Add(association, message, Reason::kUnread);
-  context_.retainer.Add(StoredFrom(association.up, message), /*is_in_doubt=*/true);
+  context_.retainer.AddWithheld(StoredFrom(association.up, message));
 }
 
 Contract::Terms Receipts::TermsOf(const Record& record, Protocol protocol, bool is_transcribed) const {

@@ -8,9 +8,27 @@ namespace {
 constexpr size_t kBytesInBlock = 256 * kKiB, kMostUnansweredBytes = 32 * kMiB;
 constexpr Duration kLongestTick = 250ms;  // Of a pause only this counts, since the program may have stood still too.
 
+void AddCopy(Bytes& block, const OpenReads::Stored& read) {
+  const client::Message& message = read.message;
+  mailbox::AddToBlock(block, time(nullptr),
+                      {.lineage = message.name.lineage,
+                       .tags = uint64_t{message.name.local_tag} << 32 | message.name.peer_tag,
+                       .tsn = message.name.tsn,
+                       .peer_address = AsBytes(read.peer_address),
+                       .peer_port = read.peer_port,
+                       .local_port = read.local_port,
+                       .stream = message.stream,
+                       .payload_protocol = message.payload_protocol,
+                       .unordered = message.unordered,
+                       .payload = message.payload});
+}
+
 }  // namespace
 
-Retainer::Retainer(Context& context) : context_(context), last_tick_(context.now) { BeginRun(); }
+Retainer::Retainer(Context& context)
+    : context_(context), withheld_notes_{.run = static_cast<uint32_t>(context.random() | 1)}, last_tick_(context.now) {
+  BeginRun();
+}
 
 void Retainer::BeginRun() {
   notes_ = {.run = static_cast<uint32_t>(context_.random() | 1)};
@@ -44,19 +62,21 @@ void Retainer::Add(const OpenReads::Stored& read, bool is_in_doubt) {
   if (!keeps_copies()) return;
   if (is_in_doubt) notes_.NoteNoReceipt(messages_in_block_);
   ++messages_in_block_;
-  const client::Message& message = read.message;
-  mailbox::AddToBlock(change_.block, time(nullptr),
-                      {.lineage = message.name.lineage,
-                       .tags = uint64_t{message.name.local_tag} << 32 | message.name.peer_tag,
-                       .tsn = message.name.tsn,
-                       .peer_address = AsBytes(read.peer_address),
-                       .peer_port = read.peer_port,
-                       .local_port = read.local_port,
-                       .stream = message.stream,
-                       .payload_protocol = message.payload_protocol,
-                       .unordered = message.unordered,
-                       .payload = message.payload});
+  AddCopy(change_.block, read);
   if (change_.block.size() >= kBytesInBlock) Send();
+}
+
+void Retainer::AddWithheld(const OpenReads::Stored& message) {
+  AddCopy(withheld_, message);
+  withheld_notes_.NoteNoReceipt(withheld_notes_.reads);
+  withheld_notes_.without_receipt = ++withheld_notes_.reads;
+  if (withheld_.size() >= kBytesInBlock) SendWithheld();
+}
+
+// Each block counts only its own, since the operator may have dropped the earlier ones.
+void Retainer::SendWithheld() {
+  mailbox::AddToBlock(withheld_, time(nullptr), std::exchange(withheld_notes_, {.run = withheld_notes_.run}));
+  Submit({.block = std::exchange(withheld_, {})});
 }
 
 // The reads before it have no copies, so they are of another run.
@@ -70,6 +90,7 @@ void Retainer::OnFirstDoubt() {
 
 // Even with no copies the pair must know of the run, since it feeds nothing back while its program may be paused.
 void Retainer::Save() {
+  if (!withheld_.empty()) SendWithheld();
   if (messages_in_block_ != 0 || doubts_in_block_ != 0 || (notes_.reads != 0 && !is_known_to_pair_)) Send();
 }
 
@@ -86,17 +107,21 @@ void Retainer::Send() {
     ring_.OnCopied(change_.second, {change_.block.size(), std::exchange(doubts_in_block_, 0)});
   }
   is_known_to_pair_ = true;
+  Submit(change_);
+  change_.block.clear();
+}
+
+void Retainer::Submit(const mailbox::Retention& change) {
   Bytes encoded;
-  Encoder{encoded}(mailbox::AsideChange{.retention = change_});
+  Encoder{encoded}(mailbox::AsideChange{.retention = change});
   PollRoom();
   const uint64_t number = context_.uplink ? context_.uplink->client().SetAside(encoded) : 0;
   if (number != 0) {
-    unanswered_bytes_ += unanswered_.emplace_back(Request{number, encoded.size()}).bytes;
+    unanswered_bytes_ += unanswered_.emplace_back(Request{number, encoded.size(), change.run != 0}).bytes;
   } else {
     lacks_room_ = false;
   }
-  if (number == 0 && !change_.block.empty()) context_.complaints.Add("The pair does not retain the program's reads.");
-  change_.block.clear();
+  if (number == 0 && !change.block.empty()) context_.complaints.Add("The pair does not retain the program's reads.");
 }
 
 void Retainer::PollRoom() {
@@ -104,7 +129,7 @@ void Retainer::PollRoom() {
     const client::Status status = context_.uplink->client().SetAsideOutcome(unanswered_.front().number);
     if (status == client::Status::kTimedOut) break;
     unanswered_bytes_ -= unanswered_.front().bytes;
-    lacks_room_ = status == client::Status::kQueueFull;
+    if (unanswered_.front().is_of_run) lacks_room_ = status == client::Status::kQueueFull;
   }
   if (lacks_room_)
     context_.complaints.Add("The pair has no room for more retained reads, so messages wait until it has.");

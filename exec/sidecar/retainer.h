@@ -20,6 +20,8 @@ class Retainer {
 
   // `is_in_doubt` if no receipt will come for it. Such a copy may follow an earlier one of the same read.
   void Add(const OpenReads::Stored& read, bool is_in_doubt);
+  // No program will read it, so it is in doubt at once. Such copies are a run of their own, which no Ring releases.
+  void AddWithheld(const OpenReads::Stored& message);
   void Save();     // It must come before the commit that has those reads.
   void KeepAll();  // The program has lost a process or its place, so its run ends.
   void Tick();
@@ -30,6 +32,7 @@ class Retainer {
   struct Request {
     uint64_t number = 0;
     size_t bytes = 0;
+    bool is_of_run = true;  // Only then does its answer say whether there is room.
   };
 
   mailbox::RingSize size() const;
@@ -38,6 +41,8 @@ class Retainer {
   void BeginRun();
   void EndBlock();
   void Send();
+  void SendWithheld();
+  void Submit(const mailbox::Retention& change);
   void PollRoom();
   void ReleaseOldest();
 
@@ -45,6 +50,8 @@ class Retainer {
   bool has_had_doubt_ = false;
   mailbox::Retention change_;  // the next
   mailbox::BlockNotes notes_;  // for its block
+  Bytes withheld_;             // the next block of those
+  mailbox::BlockNotes withheld_notes_;
   size_t messages_in_block_ = 0;
   uint64_t doubts_in_block_ = 0;
   bool is_known_to_pair_ = false;  // the run

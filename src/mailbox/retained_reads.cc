@@ -17,6 +17,11 @@ uint32_t SecondOf(const sctp::Send& block) { return static_cast<uint32_t>(block.
 bool IsLasting(const sctp::Send& block) { return block.message.stream != 0; }
 RequestNumber NumberOf(uint32_t run, uint32_t second) { return {uint64_t{run} << 32 | second}; }
 
+// A change without a run brings copies that no program has read. Their block names a run that is never at work.
+uint32_t RunOfBlock(const Retention& change) {
+  return change.run != 0 ? change.run : RetainedBlock(change.block).notes.value_or(BlockNotes{}).run;
+}
+
 }  // namespace
 
 std::vector<std::string> RetainedReads::ApplicationsIn(const Store& store) {
@@ -47,7 +52,7 @@ void RetainedReads::Walk(DeliveryNumber& after, auto&& visit) const {
 uint32_t RetainedReads::OwnersTag() const { return AsideQueue::TagOf(service_.store.PositionOf(application_).owner); }
 
 void RetainedReads::Change(InstanceId instance, const Retention& change) {
-  if (!change.block.empty()) Add(NumberOf(change.run, change.second), change.block, /*is_lasting=*/false);
+  if (!change.block.empty()) Add(NumberOf(RunOfBlock(change), change.second), change.block, /*is_lasting=*/false);
   if (!change.lasting_block.empty()) {
     if (owners_run_.number == 0 || change.run == owners_run_.number) owners_run_.second = change.second;
     AddLasting(change.lasting_block);

@@ -133,6 +133,21 @@ def test_a_message_about_a_ue_is_not_fed_to_a_later_association(
     assert delivered[1:] == [of_no_ue] and aside.payloads() == [NGAP.about(1)]
 
 
+def test_a_void_message_is_in_doubt_while_the_successor_runs_and_until_it_is_dropped(
+    run: Run, peer: Peer, port: int, aside: Aside
+) -> None:
+    node = Node(run, peer, port, NGAP)
+    node.first.stop()
+    second = run(NGAP.core, "--retain-for", "1", "--retain-bytes", "0")
+    peer.await_messages(2)
+    node.send(NGAP.opening(1), NGAP.acknowledgement, NGAP.opening(2))
+    reads_through(second, NGAP.opening(2))
+    eventually(lambda: NGAP.opening(1) in aside.retained() and NGAP.opening(2) not in aside.retained())
+    assert aside.in_doubt() == [NGAP.opening(1)]
+    aside.command("drop", "--retained")
+    assert aside.in_doubt() == [] and second.poll() is None
+
+
 def test_a_predecessors_overload_is_ended_once_and_behind_the_reset(run: Run, peer: Peer, port: int) -> None:
     start, stop = pdu(0, 22), pdu(0, 23)
     first, link = run(f"{CORE}    ours.sendto({start}, node)", "--replay", "ngap"), peer.connect(port)

@@ -410,6 +410,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [commands-destroy-a-spool](bug-commands-destroy-a-spool.md): Two commands could destroy the last copy of a spool.
 - [connect-behind-aborts](bug-connect-behind-aborts.md): A Connect was refused for room that earlier aborts had freed.
 - [connect-is-never-answered](bug-connect-is-never-answered.md): An order that was open at `Lost` had no answer.
+- [cookie-of-an-ended-lineage](bug-cookie-of-an-ended-lineage.md): usrsctp repeated the cookie of an ended lineage for minutes.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
 - [cut-off-primary-wins-the-race](bug-cut-off-primary-wins-the-race.md): A primary that was cut off won the race for the record.
@@ -490,6 +491,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-pieces-repeated](bug-exec-pieces-repeated.md): Under `hitless exec`, a relay that reads a message in pieces forwards some twice.
 - [exec-port-taken-for-protocol](bug-exec-port-taken-for-protocol.md): A peer's port was taken for a protocol.
 - [exec-recvmmsg-swallows-the-end](bug-exec-recvmmsg-swallows-the-end.md): Under `hitless exec`, `recvmmsg` swallowed the end of an aborted association.
+- [exec-registration-is-guessed](bug-exec-registration-is-guessed.md): An ASP's successor got the answer to another registration.
 - [exec-rejoin-read-before-the-end](bug-exec-rejoin-read-before-the-end.md): A successor read a peer's new association before the end of its old one.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
 - [exec-replaced-twin-lives](bug-exec-replaced-twin-lives.md): `feed` did not wait for a replaced twin that lived on.
@@ -533,6 +535,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [fed-message-is-voided](bug-fed-message-is-voided.md): `feed` succeeded, and a Reset voided the message.
 - [fed-send-never-leaves](bug-fed-send-never-leaves.md): Unsent messages that were fed back never reached the peer.
 - [fed-sends-share-one-name](bug-fed-sends-share-one-name.md): Sends that were fed to a pool's backend shared one name.
+- [feed-gives-a-ue-anothers-message](bug-feed-gives-a-ue-anothers-message.md): `feed` gave a message about a UE to a later association.
 - [feed-reaches-another-peer](bug-feed-reaches-another-peer.md): `feed` gave one peer's messages to another, through a pool's source port.
 - [feed-reverses-an-import](bug-feed-reverses-an-import.md): `feed` delivered imported copies behind later messages of their stream.
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
@@ -602,6 +605,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [make-check-does-not-compile](bug-make-check-does-not-compile.md): `make check` did not compile.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
 - [messages-missing-in-surge](bug-messages-missing-in-surge.md): 1,164 messages were missing when a run of `surge` ended.
+- [move-closes-an-asp-that-is-down](bug-move-closes-an-asp-that-is-down.md): A move shut down an ASP that had sent ASP Down.
 - [move-overflows-the-accept-queue](bug-move-overflows-the-accept-queue.md): A move overflowed the survivor's accept queue, and lost DATA and peers.
 - [names-repeat](bug-names-repeat.md): Two messages had one name.
 - [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.
@@ -649,9 +653,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
 - [python-counts-items](bug-python-counts-items.md): Python stored a table value cut off, and overwrote another entry.
 - [quiet-asps-miss-a-restart](bug-quiet-asps-miss-a-restart.md): Quiet ASPs kept dead legs after a quick restart, and a new ASP took another's context.
+- [radio-node-served-before-it-has-read](bug-radio-node-served-before-it-has-read.md): A radio node that sent without reading was taken to ignore the Reset.
 - [reading-breaks-off](bug-reading-breaks-off.md): A spool's reading broke off with no fault, and its reader got messages twice.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
 - [redial-aborts-a-slow-leg](bug-redial-aborts-a-slow-leg.md): A peer that closed and dialled again had its slow backend's leg aborted.
+- [refusal-costs-the-peer-its-path](bug-refusal-costs-the-peer-its-path.md): While memory was short, usrsctp gave up a sound path.
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [refused-without-a-word](bug-refused-without-a-word.md): An application with an unknown certificate name or local user was hung up on without a word.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
@@ -694,6 +700,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [role-hook-misses-a-kill](bug-role-hook-misses-a-kill.md): The role hook was not told when the gateway was killed.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [running-wal-is-copied-with-a-hole](bug-running-wal-is-copied-with-a-hole.md): The rig put back a damaged WAL, and failed the gateway for saying so.
+- [sack-dies-with-the-standby](bug-sack-dies-with-the-standby.md): With adoption, nothing repeated a SACK that had died with the standby.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [salvage-leaves-things-out](bug-salvage-leaves-things-out.md): Four gaps in the salvage of a damaged WAL.
 - [scarcity-aborts-the-gateway](bug-scarcity-aborts-the-gateway.md): A system call that failed for want of room ended the gateway.

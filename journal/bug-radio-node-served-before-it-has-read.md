@@ -23,3 +23,5 @@ UERANSIM 3.4.0 was built and run for this. To the Reset it logged "Unhandled", t
 **Cost.** An eNB that answers neither a Reset nor an update, or a node that reads nothing for 6 s while it sends, loses its association at a succession. UERANSIM's first UE no longer waits 3 s.
 
 **Tests.** `ResetTest.NodeThatSendsForLong*`, `*AnAssociationThatFailsWith*`, `RandomSuccessions.*`, whose node now also stops reading for up to 12 s, `test_a_node_that_sends_on_without_reading_the_reset_is_not_served` and `test_an_association_that_ends_with_the_reset_open_ends_its_nodes_other`.
+
+**Behind the proxy** an association also left the barrier when it ended for another reason than its Reset, as at the limit of its moves. It now takes the node's others with it there too: `RadioSuccessions.*`.

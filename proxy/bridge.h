@@ -163,6 +163,7 @@ class Bridge final : private Succession::Ends {
   void WatchBackend();
   void Leave(Leaving leaving);
   bool HasSettled();
+  bool NeedsProofOfClose() const;
   bool MayHaveEnded() const;
   bool LooksLikeClose() const;
   bool IsVouchedFor() const;

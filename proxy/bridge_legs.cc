@@ -90,7 +90,7 @@ bool Bridge::HasSettled() {
   }
   if (leaving_ == Leaving::kAsked && backend_.end->reason == client::CloseReason::kShutdown) return true;
   if (!IsPast(*backend_.ended_at + kEndSettlesWithin)) return false;
-  if (ending_ != exec::Ending::kNone || WhyNoMove() || !IsVouchedFor()) return true;
+  if (ending_ != exec::Ending::kNone || !NeedsProofOfClose() || !IsVouchedFor()) return true;
   // A backend that has stopped listening is about to exit. Nobody waits for a peer that will probably be closed.
   if (succession_.is_moving()) placement_.backend()->check.Confirm(shared_.now);
   succession_.SetMoving(false);
@@ -101,6 +101,9 @@ const char* Bridge::WhyNoMove() const {
   if (moves_ >= kMostMovesInARow) return "one backend after another has failed with it";
   return is_used_ ? succession_.WhyNoMove() : nullptr;
 }
+
+// Only an open session that could be moved has anything to lose.
+bool Bridge::NeedsProofOfClose() const { return !WhyNoMove() && !succession_.is_asp_down(); }
 
 // A killed program's leg ends only once we have taken all that it had sent.
 bool Bridge::MayHaveEnded() const {
@@ -128,7 +131,7 @@ void Bridge::OnBackendGone() {
   const client::CloseReason reason = backend_.end->reason;
   if (leaving_ != Leaving::kAsked) ++moves_;
   const char* const objection = WhyNoMove();
-  const bool is_close = objection ? LooksLikeClose() : IsVouchedFor();
+  const bool is_close = NeedsProofOfClose() ? IsVouchedFor() : LooksLikeClose();
   const bool is_over = ending_ != exec::Ending::kNone || objection || is_close;
   // A program's own abort discards what it has not read, and so may its answer to ours. One that we leave may hang, or
   // be stopped next.

@@ -276,7 +276,8 @@ const char* Succession::WhyNoMove() const {
   const bool opens_unasked = transcript_.protocol() == exec::Protocol::kM3ua;
   const bool has_opening =
       !transcript_.steps().empty() && (opens_unasked || std::ranges::none_of(transcript_.steps(), is_backends));
-  const bool needs_none = shared_.settings.on_move == OnMove::kKeep && transcript_.protocol() == exec::Protocol::kNone;
+  const bool needs_none =
+      is_asp_down() || (shared_.settings.on_move == OnMove::kKeep && transcript_.protocol() == exec::Protocol::kNone);
   if (transcript_.overflowed() || (!has_opening && !needs_none))
     return "its backend has gone, and it has no opening exchange that can be replayed";
   return nullptr;
@@ -353,14 +354,28 @@ std::optional<bool> Succession::IsConfirmed() {
   return is_confirmed;
 }
 
+// A node that has ended an association itself has done with the former backend's sends on it.
+bool Succession::LeavesUnread() const {
+  if (ends_.keeps_peer() || (reset_ && reset_->is_awaited() && !reset_->is_open())) return false;
+  return ends_.has_peer() || (reset_ && reset_->is_open() && reset_->is_unacknowledged());
+}
+
 // A Reset ends the UE connections of the whole node, so no backend may go on with any. It waits for each association
 // that has yet to leave its own.
 void Succession::AdvanceResets() {
   std::vector<Succession*> node = shared_.radio_nodes.With(*this);
+  const bool leaves_unread = std::ranges::any_of(node, &Succession::LeavesUnread);
   std::erase_if(node, [](const Succession* each) { return !each->ends_.keeps_peer(); });
   const auto wake = [&](const Succession* each) {
     if (each != this) shared_.woken.push_back(each->ends_.peer());
   };
+  if (leaves_unread) {
+    for (Succession* const each : node) {
+      if (each->reset_) each->reset_->OnOpenOneEnded();
+      wake(each);
+    }
+    return;
+  }
   const auto lags = [](const Succession* each) { return each->NeedsReset() && !each->is_flushing(); };
   if (std::ranges::any_of(node, &Succession::is_flushing) && std::ranges::any_of(node, lags)) {
     for (Succession* const each : node) {
@@ -381,7 +396,7 @@ void Succession::AdvanceResets() {
 
 void Succession::StepReset() {
   constexpr Duration kLookAgain = 50ms;
-  if (!ends_.keeps_peer()) return;
+  if (!ends_.keeps_peer()) return LeavesUnread() ? AdvanceResets() : void();
   if (must_move_) ends_.MoveAgain();
   if (!reset_) return;
   if (reset_->has_due() && ends_.HasRoomToPeer()) SendToPeer(reset_->TakeDue());

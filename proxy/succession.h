@@ -104,6 +104,8 @@ class Succession {
 
   // Its backend has sent it a heartbeat, and it has said nothing since.
   bool is_silent() const { return is_silent_; }
+  // It stands as on a new association.
+  bool is_asp_down() const { return transcript_.protocol() == exec::Protocol::kM3ua && transcript_.steps().empty(); }
   const char* WhyNoMove() const;  // null if the peer can be moved
   void Probe();                   // Its backend may have restarted unnoticed.
   void BeginMove();
@@ -136,6 +138,7 @@ class Succession {
   void StopNotingRequests();
   void ForgetNotes();
   void StepReset();
+  bool LeavesUnread() const;
   void AdvanceResets();
   std::optional<bool> IsConfirmed();
   bool JoinsTooEarly(exec::Protocol protocol, ByteView message) const;

@@ -149,6 +149,7 @@ OUTSIDE_SCRIPTS = [
     mended("lost_claim_blocks_spare"),
     mended("maintenance_on_a_hung_disk"),
     mended("many_held_notices"),
+    mended("move_closes_an_asp_that_is_down"),
     mended("names_repeat"),
     mended("newcomer_takes_a_context"),
     mended("next_run_aborts_sends"),

@@ -45,6 +45,56 @@ TEST_F(Successions, PeerIsMovedThoughItsBackendHasSentTheAspUp) {
   EXPECT_EQ(TypeOf(batch.sends().back().payload), kUpAcknowledgement);
 }
 
+TEST_F(Successions, AspThatIsDownIsMovedWithNothingToReplay) {
+  AddSecondBackend();
+  completes_closes = true;
+  Bridge& bridge = OpenActive();
+  Exchange(bridge, Saying(kDown));
+  backends.Execute({Command::Kind::kEmpty, {"one"}});
+  read.clear();
+  Run(1s);
+  EXPECT_FALSE(IsClosed(bridge.peer()));
+  EXPECT_EQ(PeersOn("two"), 1);
+  Exchange(bridge, Saying(kUp));
+  EXPECT_THAT(read, ::testing::ElementsAre(std::pair(&bridge, kUp)));
+}
+
+class RadioSuccessions : public Bridges {
+ protected:
+  Bridge& OpenOfOneNode(uint8_t procedure) {
+    constexpr uint32_t kNgapIdentifier = 60;
+    Bridge& bridge = Arrive();
+    Run(1ms);
+    Say(bridge, bridge.peer(), exec::Pdu(0, procedure, {{27, {1}}}), kNgapIdentifier);
+    Run(1ms);
+    Say(bridge, bridge.backend_leg(), exec::Pdu(1, procedure), kNgapIdentifier);
+    Run(1ms);
+    return bridge;
+  }
+
+  Bridge& first = OpenOfOneNode(exec::kSetup);
+  Bridge& joined = OpenOfOneNode(exec::kNodesUpdate);
+};
+
+TEST_F(RadioSuccessions, AssociationThatWeEndUnreadTakesTheNodesOthersWithIt) {
+  for (int closes = 0; closes < 2; ++closes) {  // They bring only this one to the limit of its moves.
+    EndLeg(joined, client::CloseReason::kPeerUnreachable);
+    Run(110ms);
+  }
+  RestartBackend();
+  Run(1s);
+  ASSERT_TRUE(IsClosed(joined.peer()));
+  EXPECT_TRUE(IsClosed(first.peer())) << "Its new UEs could get what the node has yet to read on the other.";
+}
+
+TEST_F(RadioSuccessions, AssociationThatTheNodeEndsBeforeTheResetLeavesTheOthers) {
+  RestartBackend();
+  Run(200ms);
+  EndPeer(joined);
+  Run(1s);
+  EXPECT_FALSE(IsClosed(first.peer()));
+}
+
 class DiameterSuccessions : public Bridges {
  protected:
   // A second backend has asked as the first did, and a takeover has come so long after that. Returns how many of the

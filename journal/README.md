@@ -437,6 +437,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [earlier-proxy-releases-held-copies](bug-earlier-proxy-releases-held-copies.md): During a roll, the earlier release deleted a dead backend's copies.
 - [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
 - [earlier-standby-says-protected](bug-earlier-standby-says-protected.md): A node of the earlier version says "protected" while its mate says not.
+- [early-files-lose-unread-copies](bug-early-files-lose-unread-copies.md): Copies that moved to files within seconds were not held.
 - [empty-table-is-full](bug-empty-table-is-full.md): An empty table is "full".
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
 - [ended-overload-is-replayed](bug-ended-overload-is-replayed.md): A radio node's successor was replayed an overload that had ended.
@@ -518,6 +519,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-twins-leftovers](bug-exec-twins-leftovers.md): A twin under `hitless exec` met the leftovers of an earlier turn.
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
 - [exec-unseen-close](bug-exec-unseen-close.md): Java's `close` was not seen.
+- [exec-void-messages-in-no-export](bug-exec-void-messages-in-no-export.md): The export omitted void messages while the successor ran.
 - [exec-wait-that-is-no-rest](bug-exec-wait-that-is-no-rest.md): A poll that did not wait finished the messages in hand.
 - [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
 - [exec-writes-that-meet-an-abort](bug-exec-writes-that-meet-an-abort.md): Under `hitless exec`, writes that met the peer's ABORT did not come back.
@@ -637,6 +639,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that timed out during a change of roles stayed with a primary that could not hear it.
 - [plea-outlives-its-cause](bug-plea-outlives-its-cause.md): A standby that woke from a pause acted on the plea that its own pause had caused.
 - [pool-ends-free-diameter](bug-pool-ends-free-diameter.md): The pool brought down a healthy freeDiameterd.
+- [pool-hides-open-reads](bug-pool-hides-open-reads.md): A pool that took an application's name hid the reads that `hitless exec` had left open.
 - [pool-says-that-it-listens](bug-pool-says-that-it-listens.md): A pool said that it accepted peers though it could not listen.
 - [pool-takes-an-applications-mailbox](bug-pool-takes-an-applications-mailbox.md): A pool discarded the messages of an application of its name.
 - [pools-open-requests-stay-in-a-spool](bug-pools-open-requests-stay-in-a-spool.md): A pool's open requests were in no list after a blackout, and others under a wrong address.

@@ -40,6 +40,11 @@ void Batch::Change(ByteView key, std::optional<ByteView> value) {
   ++change_count_;
 }
 
+void Batch::DeleteForeign(Association association, ByteView key) {
+  changes_.Add({association, key, std::nullopt});
+  ++change_count_;
+}
+
 bool Batch::has_commit() const {
   return has_answers_ || !progress_.empty() || !sends_.empty() || !changes_.empty() || checkpoint_;
 }

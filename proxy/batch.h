@@ -49,6 +49,7 @@ class Batch {
     Change(KeyOf(kind, key), value_);
   }
   void Delete(Kind kind, const auto& key) { Change(KeyOf(kind, key), std::nullopt); }
+  void DeleteForeign(Association association, ByteView key);  // of an application that has had the pool's name
   void SetCheckpoint(const auto& checkpoint) { Encoder{checkpoint_.emplace()}(checkpoint); }
   void ClearCheckpoint() { checkpoint_.emplace(); }
   void Order(sctp::Order order) { requests_.emplace_back(std::move(order)); }

@@ -46,6 +46,7 @@ Pool::Pool(const Host& host, Instant now, int64_t time, size_t table_limit, clie
   readers_.doubted_through = checkpoint_.doubted_through;
   resumed.table.Compact();
   Load(resumed.table);
+  strays_.Load(resumed.table);
   readers_.CloseUninherited();
   backends_.Reconfigure();
   for (const client::Up& up : resumed.associations) {

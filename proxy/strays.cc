@@ -1,6 +1,16 @@
 #include "proxy/strays.h"
 
+#include "aside/open_read.h"
+
 namespace hitless::proxy {
+
+// No successor will be given any of them again, however young.
+void Strays::Load(const client::Entries& table) {
+  for (const client::Entry& entry : table) {
+    if (auto item = aside::DoubtIn({{entry.association}, entry.key, entry.value}, /*now=*/INT64_MAX))
+      open_reads_.push_back({entry.association, {entry.key.begin(), entry.key.end()}, *std::move(item)});
+  }
+}
 
 void Strays::OnUp(const client::Up& up) {
   const bool is_from_check = up.local_port >= PoolSettings::kFirstCheckPort;
@@ -31,6 +41,10 @@ std::optional<mailbox::AsideItem> Strays::ItemIn(client::Event& event) const {
 }
 
 Instant Strays::Step() {
+  for (; !open_reads_.empty() && !batch_.is_full() && listing_.has_room(); open_reads_.pop_front()) {
+    batch_.DeleteForeign(open_reads_.front().association, open_reads_.front().key);
+    listing_.Add(std::move(open_reads_.front().item));
+  }
   for (; !events_.empty() && !batch_.is_full() && listing_.has_room(); events_.pop_front()) {
     client::Event& event = events_.front();
     const Association association = event.association();
@@ -40,7 +54,7 @@ Instant Strays::Step() {
   }
   for (; !closings_.empty() && closings_.front().first <= now_; closings_.pop_front())
     batch_.Close(closings_.front().second, /*aborts=*/false);
-  if (!events_.empty() && listing_.has_room()) return now_;
+  if ((!events_.empty() || !open_reads_.empty()) && listing_.has_room()) return now_;
   return closings_.empty() ? kNever : closings_.front().first;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "mailbox/protocol.h"
+#include "mailbox/retained_block.h"
 #include "proxy/clock.h"
 
 namespace hitless::proxy {
@@ -22,7 +23,7 @@ class Unread {
   };
 
   // A message that is known to be read within this time needs no more than its place in the ring of copies.
-  static constexpr Second kReadInTime = 3;
+  static constexpr Second kReadInTime = mailbox::kHoldBeginsWithin - 1;
 
   void OnCopied(Second second) { MarkOf(second).has_copies = true; }
   void OnSent(Second second, size_t bytes);

@@ -7,6 +7,9 @@
 // in files.
 namespace hitless::mailbox {
 
+// Within so many seconds of a copy, a proxy has seen the message read or has told the gateway to hold it.
+inline constexpr uint32_t kHoldBeginsWithin = 4;
+
 struct RetainedMessage {
   uint64_t lineage = 0;  // These three are its name.
   uint64_t tags = 0;

@@ -81,6 +81,12 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
   if (change.run != owners_run_.number) owners_run_ = {change.run};
   owners_run_.released_before = std::max(owners_run_.released_before, change.released_before);
   owners_run_.second = change.second;
+  if (change.holds) owners_run_.young_from = change.second - std::min(change.second, kHoldBeginsWithin - 1);
+  if (owners_run_.young_from) {
+    auto& young = owners_run_.young_bytes;
+    if (!change.block.empty()) young[change.second] += sctp::Charge(change.block.size());
+    young.erase(young.begin(), young.lower_bound(*owners_run_.young_from));
+  }
   if (!change.holds) return;
   owners_run_.holds.clear();
   for (const Hold& hold : *change.holds) owners_run_.holds[hold.reader] = hold;
@@ -126,10 +132,27 @@ size_t RetainedReads::bytes() const {
   return mailbox ? mailbox->failed_send_bytes() : 0;
 }
 
+size_t RetainedReads::young_bytes() const {
+  size_t sum = 0;
+  for (const auto& [second, bytes] : owners_run_.young_bytes) sum += bytes;
+  return sum;
+}
+
+bool RetainedReads::IsYoung(const sctp::Send& block) const {
+  return RunOf(block) == owners_run_.number && SecondOf(block) >= owners_run_.young_from.value_or(UINT32_MAX);
+}
+
 bool RetainedReads::HasSurplus() const {
   size_t leaving = 0;
   for (const Leaving& each : leaving_) leaving += each.bytes;
-  return bytes() > room_ / 4 * 3 + leaving;
+  if (bytes() <= room_ / 4 * 3 + leaving + young_bytes() || awaits_holds()) return false;
+  bool is_next_young = false;
+  DeliveryNumber after = leaving_.empty() ? DeliveryNumber{} : leaving_.back().numbers.back();
+  Walk(after, [&](DeliveryNumber, const sctp::Send& block) {
+    is_next_young = IsYoung(block);
+    return false;
+  });
+  return !is_next_young;
 }
 
 RetainedReads::Parcel RetainedReads::TakeSurplus(uint64_t id) {
@@ -139,7 +162,7 @@ RetainedReads::Parcel RetainedReads::TakeSurplus(uint64_t id) {
   uint32_t run = 0;
   const auto take = [&](DeliveryNumber number, const sctp::Send& block) {
     const bool is_whole = taken.bytes >= std::min(kBytesInParcel, room_ / 8) || RunOf(block) != run;
-    if (is_whole && !parcel.blocks.empty()) return false;
+    if ((is_whole && !parcel.blocks.empty()) || IsYoung(block)) return false;
     run = RunOf(block);
     parcel.last_second = std::max(parcel.last_second, SecondOf(block));
     Append(parcel.blocks.emplace_back(), block.message.payload.Flat().view());

@@ -22,7 +22,8 @@ namespace hitless::mailbox {
 // feeding its program.
 //
 // A proxy has one run for good, in which each copy names its reader. The copies that it *holds* are *spared* when their
-// block leaves the state: they go into a block of a run that has ended, and so stay.
+// block leaves the state: they go into a block of a run that has ended, and so stay. A file cannot be sifted, so its
+// blocks are *young*, and count neither as a surplus nor against the room, until any hold on them has begun.
 //
 // The blocks lie in a mailbox of their own, like the items of an AsideQueue and by the same facts. A send's number is
 // its block's run and second. No two have the same context, since an AsideQueue counts by that.
@@ -70,7 +71,7 @@ class RetainedReads {
 
   void set_room(size_t bytes) { room_ = bytes; }
   size_t bytes() const;
-  bool is_full() const { return bytes() > room_; }
+  bool is_full() const { return bytes() > room_ + young_bytes(); }
   bool HasSurplus() const;
   // The host says how the write of one parcel has gone before it takes the next. `id` is new in every term.
   Parcel TakeSurplus(uint64_t id);
@@ -112,6 +113,8 @@ class RetainedReads {
     DeliveryNumber swept_through;
     uint32_t second = 0;                        // the latest
     absl::flat_hash_map<uint64_t, Hold> holds;  // by reader
+    std::optional<uint32_t> young_from;         // a second, if it has holds at all
+    std::map<uint32_t, size_t> young_bytes;     // by second
   };
   struct Reach {
     RingSize ring;
@@ -135,6 +138,8 @@ class RetainedReads {
 
   Stored stored() const;
   uint32_t OwnersTag() const;
+  size_t young_bytes() const;
+  bool IsYoung(const sctp::Send& block) const;
   // A new primary does not know which copies a proxy holds until that has spoken, as it does at once.
   bool awaits_holds() const { return !has_heard_owner_ && stored().run != 0 && (owner_ == Owner::kAway || is_proxy_); }
   void Add(RequestNumber run_and_second, ByteView block, bool is_lasting);

@@ -98,6 +98,26 @@ TEST_F(Retaining, ADropWaitsUntilTheNewPrimaryKnowsWhichCopiesAreHeld) {
   EXPECT_THAT(Retained(b()), ElementsAre("b"));
 }
 
+TEST_F(Retaining, AProxysBlockGoesToNoFileBeforeAHoldOnItCouldHaveBegun) {
+  a().config.receive_memory = kMiB;
+  const std::vector<Hold> none;
+  Retain(owner, {.run = 1, .second = 10, .block = ProxysBlock("ab"), .holds = none});
+  for (int count = 0; count < 2; ++count) Retain(owner, {.run = 1, .second = 10}, large);
+  Retain(owner, {.run = 1, .second = 13, .holds = none});
+  Run();
+  RetainedReads& reads = *a().server.RetainedOf("app");
+  EXPECT_FALSE(reads.HasSurplus() || reads.is_full());
+
+  Retain(owner, {.run = 1, .second = 14, .holds = {{{.reader = 'b', .from_second = 10}}}});
+  Run();
+  while (reads.HasSurplus()) {
+    reads.TakeSurplus(7);
+    reads.OnSaved(now, 7, RetainedReads::Disks::kBoth);
+    reads.RemoveSaved(now, /*has_mate=*/true);
+  }
+  EXPECT_THAT(Retained(a()), ElementsAre("b"));
+}
+
 TEST_F(Retaining, AListHasTheCopiesThatWereSparedWhileItWasMade) {
   Retain(owner, {.run = 1, .second = 1, .block = ProxysBlock("ab")});
   Run();

@@ -24,6 +24,20 @@ TEST_F(Straying, WhatAnApplicationHasLeftInTheMailboxIsListed) {
   EXPECT_EQ(listing.size(), 2);
 }
 
+TEST_F(Straying, SoAreTheReadsThatHitlessExecHasLeftOpen) {
+  Bytes key, read;
+  Encoder{key}(uint8_t{'R'}, uint64_t{1});
+  Encoder{read}(uint64_t{1}, uint32_t{2}, uint32_t{3}, uint64_t{4}, uint16_t{0}, uint32_t{46}, false, Bytes{9},
+                std::string("192.0.2.7"), uint16_t{6000}, uint16_t{2905}, time, /*may_repeat=*/true, true, uint8_t{0},
+                uint64_t{0});
+  client::Entries table;
+  table.Add({70, key, read});
+  strays.Load(table);
+  strays.Step();
+  EXPECT_EQ(listing.size(), 1);
+  EXPECT_TRUE(std::ranges::any_of(batch.changes(), [](const auto& each) { return each.association == 70; }));
+}
+
 TEST_F(Straying, WhatABackendSaysToACheckIsForNobody) {
   strays.OnUp({.association = 70, .peer_addresses = {"192.0.2.11"}, .local_port = 65300, .context = 1});
   Hear(70);

@@ -13,7 +13,7 @@ Found by the outside test of spares (fleet-2). Status: mended.
 | Use the restored record's roll | A backup from before the spares took over names none, and an emptied arbiter has no roll. |
 | Wait for every enlisted spare | Every pair of a fleet would wait for each retired spare, and a spare that was enlisted after the backup would still be missed. |
 
-If the machine in the middle of the chain has lost its disk too, or is given up, the spool can still be sealed without the spares. Their copy is then kept as late.
+If the machine in the middle of the chain has lost its disk too, or is given up, the seal [waits for the operator](bug-stale-spool-behind-a-lost-disk.md).
 
 **Cost.** 12 KiB on a machine for each pair whose side it has lost.
 

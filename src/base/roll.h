@@ -20,6 +20,9 @@ struct MachineId {
   static void Fields(auto& self, auto&& visit) { visit(self.side, self.name); }
 };
 
+// Stands for any spare that a lineage may have passed to, when nothing says which. Only an operator ends a wait for it.
+inline const MachineId kUnknownSpare{.name = "unknown-spare"};
+
 // Which machines have held the living lineage, and each ended one whose spools are not released yet, and how far those
 // are known to have got. It is part of the arbiter's record. A lineage that it lacks may have been on any machine.
 //
@@ -32,6 +35,9 @@ class Roll {
     std::vector<MachineId> last;     // the primary and the standby of its last record
     std::vector<MachineId> earlier;  // the latest first
 
+    bool Names(const MachineId& machine) const {
+      return std::ranges::count(last, machine) + std::ranges::count(earlier, machine) > 0;
+    }
     friend bool operator==(const Entry&, const Entry&) = default;
   };
 
@@ -49,9 +55,8 @@ class Roll {
   bool HasOtherThan(const Lineage& living) const { return entries().size() > (Find(living) != nullptr ? 1 : 0); }
   // Whether that machine may be waited for, since some lineage but the living one has ended.
   bool MayAwait(const MachineId& machine, const Lineage& living) const {
-    return HasOtherThan(living) && std::ranges::any_of(entries(), [&](const Entry& entry) {
-             return std::ranges::count(entry.last, machine) + std::ranges::count(entry.earlier, machine) > 0;
-           });
+    return HasOtherThan(living) &&
+           std::ranges::any_of(entries(), [&](const Entry& entry) { return entry.Names(machine); });
   }
 
   friend bool operator==(const Roll& a, const Roll& b) { return std::ranges::equal(a.entries(), b.entries()); }

@@ -36,6 +36,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     order.copies.back().is_salvaged = copy->is_salvaged;
     order.copies.back().loss_ends_at = copy->loss_ends_at;
     order.copies.back().revealed = copy->revealed;
+    order.copies.back().maker = OwnNames();
     order.copies.back().deletions = &copy->deletions;
     order.copies.back().named_commits = &copy->named_commits;
     consignment.bytes += order.copies.back().bytes();
@@ -126,10 +127,7 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
   awaits_release_ = is_primary && (RollHasEndedLineage() || replica.mailboxes.releases().seals().has_unreleased());
   situation.is_concerned = last_report_.has_files || situation.view.calls || awaits_release_;
   if (situation.is_concerned && is_primary) situation.view.custody = CustodyOf(replica.lineage);
-  if (situation.is_concerned && !context_.membership.has_remains()) {
-    situation.view.hands_in_as = context_.config.other_names;
-    situation.view.hands_in_as.push_back(MachineId::Of(context_.config.pair.side, context_.config.pair.machine));
-  }
+  if (situation.is_concerned && !context_.membership.has_remains()) situation.view.hands_in_as = OwnNames();
   situation.has_listed_all = is_all_listed() && !context_.membership.has_remains();
   if (situation.store != nullptr && HasSpoolThatNobodyCanRead())
     situation.view.possible_owners = context_.config.sctp.Applications();
@@ -179,6 +177,7 @@ spool::Custody Spooler::CustodyOf(const Lineage& living) const {
   if (context_.config.pair.single) return custody;
   custody.mate = HolderOf(Other(context_.config.pair.side));
   custody.hears_mate = HearsHolder();
+  custody.has_spares = context_.config.pair.has_spares();
   const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
   if (custody.hears_mate && !mates.more_to_come && mates.unspooled.value_or(living) == living)
     custody.mates_digest = mates.digest;
@@ -218,6 +217,12 @@ bool Spooler::MayBeAwaitedUnderOtherName() const {
 bool Spooler::HearsHolder() const {
   const Side side = Other(context_.config.pair.side);
   return context_.mate.alive() && context_.mate.node_status().machine == context_.arbiter.record()->holders.of(side);
+}
+
+std::vector<MachineId> Spooler::OwnNames() const {
+  std::vector<MachineId> names = context_.config.other_names;
+  names.push_back(MachineId::Of(context_.config.pair.side, context_.config.pair.machine));
+  return names;
 }
 
 MachineId Spooler::HolderOf(Side side) const {
@@ -274,11 +279,14 @@ void Spooler::LogWait() {
   const std::set<MachineId> before = std::exchange(wait_logged_, Absent());
   for (const MachineId& machine : wait_logged_) {
     if (before.contains(machine)) continue;
-    context_.environment.Write(
-        Severity::kWarning, "spool_waits",
-        fmt::format("No spool is offered without machine {0}, which may have a later copy. Start "
-                    "it, or if it is lost, run `hitless spool give-up {0}`.",
-                    NameOf(machine)));
+    const char* const remedy =
+        machine == kUnknownSpare
+            ? "The arbiter and a disk have both forgotten which spare that is. Start every spare, and then"
+            : "Start it, or if it is lost,";
+    context_.environment.Write(Severity::kWarning, "spool_waits",
+                               fmt::format("No spool is offered without machine {0}, which may have a later copy. {1} "
+                                           "run `hitless spool give-up {0}`.",
+                                           NameOf(machine), remedy));
   }
 }
 

@@ -86,6 +86,7 @@ class Spooler {
   std::set<MachineId> Absent() const;
   void CallAwaited();
   void LogWait();
+  std::vector<MachineId> OwnNames() const;
   MachineId HolderOf(Side side) const;
   std::string NameOf(const MachineId& machine) const;
 

@@ -129,7 +129,8 @@ struct Reading {
   bool MayAwait(std::span<const MachineId> names) const {
     return record && std::ranges::any_of(names, [&](const MachineId& name) {
              return record->roll.known.MayAwait(name, record->lineage) ||
-                    std::ranges::count(record->roll.awaited, name) > 0;
+                    std::ranges::count(record->roll.awaited, name) > 0 ||
+                    std::ranges::count(record->roll.awaited, kUnknownSpare) > 0;
            });
   }
   friend bool operator==(const Reading&, const Reading&) = default;

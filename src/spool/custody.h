@@ -13,6 +13,7 @@ struct Custody {
   // Nothing for a single gateway, which waits for nobody.
   std::optional<MachineId> mate;
   bool hears_mate = false;
+  bool has_spares = false;
   // Of its spools, once it is heard to have spooled and listed every copy of an ended lineage.
   std::optional<uint64_t> mates_digest;
   std::set<std::string> applications;  // that are configured

@@ -63,6 +63,7 @@ struct Message {
     visit(Appended(self.unused), Appended(self.hands_in_as), Appended(self.living));
     if (self.piece && self.piece->head) visit(Appended(self.piece->head->origin));
     for (auto& listed : self.spools) visit(Appended(listed.label.lineage.id));
+    if (self.piece && self.piece->head) visit(Appended(self.piece->head->maker));
   }
 };
 

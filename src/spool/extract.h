@@ -26,6 +26,7 @@ struct Copy {
   bool is_salvaged = false;  // These two are as in Head.
   std::optional<uint64_t> loss_ends_at;
   LogStamp revealed;  // as in Origin
+  std::vector<MachineId> maker;  // as in Head
   const Deletions* deletions = nullptr;
   const NamedCommits* named_commits = nullptr;
 

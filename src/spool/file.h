@@ -84,7 +84,8 @@ struct Head {
   std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index. Zero, for a torn write.
   mailbox::DeliveryNumber
       lacks_through;             // A partial copy may lack the deliveries up to here. Zero if none, or unknown.
-  std::optional<Origin> origin;  // Version 2 wrote none. Whatever carries a head appends it last.
+  std::optional<Origin> origin;  // Version 2 wrote none. Whatever carries a head appends it, and then the next.
+  std::vector<MachineId> maker;  // the names of the machine that had the copy. Version 3.0.0 wrote none.
   bool has_holes = false;        // Only read.
 
   std::span<const mailbox::Seal> seals() const { return origin ? origin->seals : std::span<const mailbox::Seal>(); }

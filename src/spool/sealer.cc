@@ -99,6 +99,27 @@ std::set<MachineId> WhoMayBeLater(const Lineage& lineage, const Copies& copies, 
   return machines;
 }
 
+// Only a machine's own copy or trace shows how far it went, and with whom.
+bool HasAccountedForItself(const MachineId& machine, const Copies& copies) {
+  Copies own;
+  std::ranges::copy_if(copies, std::back_inserter(own),
+                       [&](const Spool* spool) { return std::ranges::count(HeadOf(*spool).maker, machine) > 0; });
+  return !own.empty() && std::ranges::none_of(own, &Head::has_lost_some,
+                                              [](const Spool* spool) -> const Head& { return HeadOf(*spool); });
+}
+
+// Whether the lineage may have passed, by way of a keeper whose disk is lost, to a spare that nothing names. The roll
+// would name that spare, unless it does not even know of that keeper.
+bool MayHavePassedToUnknownSpare(const Lineage& lineage, const Copies& copies, const Custody& custody) {
+  const Roll::Entry* const entry = custody.roll.Find(lineage);
+  const auto is_known_to_record = [&](const MachineId& keeper) {
+    return entry != nullptr && (keeper == custody.mate || entry->Names(keeper));
+  };
+  return custody.has_spares && std::ranges::any_of(KeepersOf(copies).named, [&](const MachineId& keeper) {
+           return !is_known_to_record(keeper) && !HasAccountedForItself(keeper, copies);
+         });
+}
+
 std::set<std::string> ApplicationsOf(const Copies& copies) {
   std::set<std::string> applications;
   for (const Spool* spool : copies) {
@@ -311,8 +332,12 @@ void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
   }
   if (lacking.erase(std::string(kNoApplication)) > 0 && std::ranges::none_of(copies, IsWhole))
     lacking.insert(custody.applications.begin(), custody.applications.end());
-  const std::set<MachineId> machines = WhoMayBeLater(lineage, with_traces, custody, lacking.empty());
-  const std::optional<std::set<MachineId>> given_up = AwaitHandIns(machines, lineage, with_traces, round);
+  std::set<MachineId> machines = WhoMayBeLater(lineage, with_traces, custody, lacking.empty());
+  std::optional<std::set<MachineId>> given_up = AwaitHandIns(machines, lineage, with_traces, round);
+  if (given_up && MayHavePassedToUnknownSpare(lineage, with_traces, custody)) {
+    machines.insert(kUnknownSpare);
+    given_up = AwaitHandIns(machines, lineage, with_traces, round);
+  }
   if (!given_up) return;
 
   Seal seal{.lineage = lineage, .has_given_up = !given_up->empty()};

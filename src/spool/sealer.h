@@ -13,6 +13,7 @@ namespace hitless::spool {
 // anywhere. Two sources say which machines count: the record's roll, and the keepers that the latest copy or trace
 // names, which hold even if the arbiter was put back. If the copies are damaged or fall short of the roll's position,
 // every machine on the roll counts, and the application is told of what is still missing then. No timer ends a wait.
+// If neither source can say to whom the lineage has passed, the wait is for kUnknownSpare.
 //
 // A lineage's log has the seals and releases of earlier ones. So the latest is sealed first, and nothing is offered
 // while any is unsealed. tests/model/sealed.pml has these rules.

@@ -5,7 +5,7 @@ namespace hitless::spool {
 std::optional<Index> TraceOf(const Index& index) {
   if (!index.head || !index.head->origin || index.head->origin->keepers.empty()) return std::nullopt;
   Bytes place;
-  Encoder{place}(index.label.lineage, index.stamp());
+  Encoder{place}(index.label.lineage, index.stamp(), index.head->maker);
   Index trace{.label = {.id = {DigestOf(Mark::kTrace, {Crc64(place)}).value},
                         .application = std::string(kNoApplication),
                         .lineage = index.label.lineage,
@@ -13,7 +13,8 @@ std::optional<Index> TraceOf(const Index& index) {
   trace.head = {.branch = index.head->branch,
                 .is_partial = true,
                 .index = index.head->index,
-                .origin = Origin{.keepers = index.head->origin->keepers, .revealed = index.head->revealed()}};
+                .origin = Origin{.keepers = index.head->origin->keepers, .revealed = index.head->revealed()},
+                .maker = index.head->maker};
   return trace;
 }
 

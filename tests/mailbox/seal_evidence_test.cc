@@ -18,6 +18,7 @@ class SealsEvidence : public Sealing {
     replica->mailboxes.StampCommits(index);
     spool::Copy copy{replica, &replica->mailboxes, &replica->associations, kFirst, {1}};
     copy.provisional = true;
+    copy.maker = {kA};
     copy.revealed = {{1}, index};
     Unheard unheard;
     std::array<sim::SpoolFolder, 2> folders;
@@ -85,6 +86,56 @@ TEST_F(SealsEvidence, TraceOfAnOlderCopyChangesNothing) {
   RestartWith(idle);
   Run(2s);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+}
+
+// The arbiter was restored. `a` has gone on with a spare, which only its own disk could say.
+class RestoredArbiter : public SealsEvidence {
+ protected:
+  RestoredArbiter() {
+    b().roll = Roll();
+    b().has_spares = true;
+    b().spooled_maker = {kB};
+    SpoolHere(stale, 10);
+  }
+};
+
+TEST_F(RestoredArbiter, KeeperWithAnEmptyDiskMayHavePassedTheLineageToAnySpare) {
+  RestartWith({});
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty()) << "the stale copy is offered";
+  EXPECT_THAT(b().awaited(), ElementsAre(kUnknownSpare));
+
+  b().spooled_maker = {kSpare};
+  SpoolHere(Named(latest, {kA, kSpare}), 20);
+  GiveUp(kSpare);  // as if it had handed that copy in
+  GiveUp(kUnknownSpare);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
+}
+
+TEST_F(RestoredArbiter, KeeperThatIsGivenUpMayHaveToo) {
+  EXPECT_THAT(b().awaited(), ElementsAre(kA));
+  GiveUp(kA);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(b().awaited(), ElementsAre(kUnknownSpare));
+}
+
+TEST_F(RestoredArbiter, KeepersThatAllHaveTheirCopiesNeedNoOperator) {
+  ReturnWith(latest, 20);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+}
+
+TEST_F(RestoredArbiter, NorDoesOneThatHasOnlyItsTrace) {
+  RestartWith(AfterDropping(stale, 5));
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre(::testing::StartsWith("spooled")));
+}
+
+TEST_F(RestoredArbiter, NorDoesAnEmptyDiskThatTheRecordKnowsOf) {
+  SetRoll({.lineage = kFirst, .last = {kA, kB}});
+  RestartWith({});
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre(::testing::StartsWith("spooled")));
 }
 
 // The standby's disk had the last batch alone, and was not mounted when its machine handed in.

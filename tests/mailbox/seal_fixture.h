@@ -37,6 +37,7 @@ class Sealing : public Spools {
   void ReturnWith(const Bytes& log, uint64_t index) {
     Reboot(0);
     a().spooled_index = index;
+    a().spooled_maker = {kA};
     a().Spool(now, kFirst, {1}, log, /*exact=*/false);
     Run(2s);
   }

@@ -63,6 +63,8 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   uint64_t spooled_index = 0;           // that the next copy has reached. Zero, as in a spool of version 2.0.0.
   LogStamp spooled_revealed;            // likewise
   spool::NamedCommits spooled_commits;  // likewise
+  std::vector<MachineId> spooled_maker;  // likewise
+  bool has_spares = false;
   bool has_old_mate = false;
   uint64_t wal_room = 0;
   uint64_t most_fetched_in_memory = 0;

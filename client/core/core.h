@@ -93,6 +93,7 @@ class Core {
   };
 
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
+  void BeforeClosing(size_t endpoint);
   void ReportRefusal(size_t endpoint, const std::string& reason);
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
   void OnLastWord(Instant now, Link& link, const auto& answer);

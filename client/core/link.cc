@@ -1,5 +1,7 @@
 #include "core/link.h"
 
+#include "mailbox/worker_timeout.h"
+
 namespace hitless::client {
 
 Link::Link(const Options& options, size_t endpoint, Transport& transport, bool is_inside)
@@ -59,10 +61,11 @@ void Link::Claim(const frame::ClaimSpool& claim) {
   if (has_answered() && std::exchange(claimed_, claim) != claim) AppendRecord(output_, claim);
 }
 
-// Workers are waited for as long after a takeover as before it.
+// A worker is waited for longer, and also by a primary that has deposed it.
 Instant Link::missed_after_takeover_from() const {
-  if (options_.worker || role_.serving || !has_answered()) return kNever;
-  return pinged_at_ + frame::kPingsMissedAfterTakeover * role_.ping_interval;
+  if ((role_.serving && !options_.worker) || !has_answered()) return kNever;
+  const Duration least = options_.worker ? mailbox::WorkerTimeout::kLeast : 0s;
+  return pinged_at_ + std::max(frame::kPingsMissedAfterTakeover * role_.ping_interval, least);
 }
 
 Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived) {

@@ -52,7 +52,7 @@ class Link {
   void Claim(const frame::ClaimSpool& claim);
 
   void Hurry() { hurries_ = true; }            // what it has written, and what it writes next
-  Instant missed_after_takeover_from() const;  // if this is the standby, and it is not pinged again
+  Instant missed_after_takeover_from() const;  // if it is not pinged again
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.
   Instant Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived);

@@ -6,7 +6,8 @@ namespace hitless::client {
 
 // Counts the times that a twin may have been given the mailbox. No primary was heard for as long as one waits before it
 // does that. Or the standby may have taken over, and it waits less long: the primary has yielded or lost its lease, or
-// this process has been too late to ping the standby.
+// this process has been too late to ping the standby. Or the connection to the primary has closed, after which it does
+// not wait at all.
 //
 // In that time another instance may have had the messages that wait here, or in the socket. So after each silence they
 // wait for the answer to a question that was asked after it.

@@ -56,6 +56,33 @@ TEST_F(SilentOwner, GetsNothingAfterAPauseInWhichOnlyASuccessorWouldHaveReplaced
   EXPECT_THAT(Wake(), IsEmpty());
 }
 
+TEST_F(SilentOwner, GetsNothingOnceItsConnectionIsReset) {
+  Application& twin = Start();
+  Run(20ms);
+  owner.Disconnect(now, machines);
+  owner.core.OnClosed(now, 0);
+  owner.silent = true;
+  Run(15ms);
+  ASSERT_THAT(twin.Drain(), Contains(StartsWith("one")));
+  EXPECT_THAT(Wake(), IsEmpty());
+}
+
+TEST_F(Site, WorkerGetsNothingAfterAPauseThatIsShortOfTenSlowPings) {
+  const AssociationId id = a().replica->Open();
+  for (Gateway* const gateway : {&a(), &b()}) gateway->server.SetPingInterval(100ms);
+  Application& worker = StartOwner({.worker = true});
+  worker.Drain();
+  a().replica->Arrive(id, "one");
+  Run(100ms);
+  worker.silent = true;
+  TakeOver();
+  Application& other = Start({.worker = true});
+  Run(700ms);
+  ASSERT_THAT(other.Drain(), Contains(StartsWith("one")));
+  worker.core.WatchSilence(now);
+  EXPECT_THAT(worker.Drain(), IsEmpty());
+}
+
 TEST_F(SilentOwner, GetsNothingWhileThePrimaryThatItHearsHasNoLease) {
   a().gate_shut = a().lacks_lease = true;
   Run(2ms);

@@ -8,6 +8,8 @@ Found by the outside test of disks (disks-4). Status: mended.
 
 **Fix.** The record says where each epoch ended for its successor. A partial copy's names are now settled by that, as a whole copy's last commits were.
 
-**Cost.** None. If the arbiter has lost that record too, the last batch's messages still come again, flagged.
+That left the repeat if the arbiter had lost the record too. So a filling WAL now also says where its own machine took the log over (`WentOnFrom`), and its spool passes that on. The successor's stamp of what was revealed would not do, since it lags.
 
-**Tests.** `CommitInAFillingWal.IsNotRepeatedThoughASuccessorsWalWasFillingToo`.
+**Cost.** 17 bytes in each batch, while output relies on a filling WAL.
+
+**Tests.** `CommitInTheFirstOfTwoFillingWals.*`.

@@ -16,6 +16,7 @@ bool LocalLog::Follow(const link::Facts& batch, EarlierCopies earlier) {
 // The mate's disk may have facts that never reached us. Their indexes are about to be used again.
 void LocalLog::Lead(const pair::Record& term) {
   Replica& replica = log_.replica();
+  if (replica.lineage == term.lineage) replica.went_on_from = {replica.epoch, log_.latest().value};
   replica.lineage = term.lineage;
   replica.epoch = term.epoch;
   mates_disk_.holds = std::min(mates_disk_.holds, log_.latest());

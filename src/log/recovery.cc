@@ -7,9 +7,11 @@
 namespace hitless::log {
 namespace {
 
-void GatherNamedCommits(const replication::WalBatch& batch, spool::NamedCommits& commits) {
+void GatherNamedCommits(const replication::WalBatch& batch, Replica& replica) {
+  spool::NamedCommits& commits = replica.named_commits;
   ByteView signposts = batch.signposts;
   while (const auto raw = TakeRecord(signposts)) {
+    if (const auto from = DecodeRecordAs<WentOnFrom>(*raw)) replica.went_on_from = from->end;
     std::optional<CommitsNamed> named = DecodeRecordAs<CommitsNamed>(*raw);
     if (named && named->consumed.IsWellFormed())
       commits.Add({batch.epoch, batch.index.value}, std::move(named->application), std::move(named->consumed));
@@ -67,7 +69,7 @@ void Recovery::Take(const replication::WalBatch& batch) {
   if (!batch.has_stamp()) return;
   found.remains.epoch = found.replica->epoch = batch.epoch;
   found.replica->mailboxes.StampCommits(batch.index.value);
-  if (!found.replica->whole) GatherNamedCommits(batch, found.replica->named_commits);
+  if (!found.replica->whole) GatherNamedCommits(batch, *found.replica);
   found.remains.reach = {batch.epoch, batch.index.value};
 }
 

@@ -96,6 +96,7 @@ struct Replica {
   std::optional<uint64_t> loss_ends_at;  // as in spool::Head
   // How far the log is known to have been revealed. If this is not whole, only what was revealed without it counts.
   LogStamp revealed;
+  LogStamp went_on_from;              // as in spool::Head
   spool::Deletions deletions;         // until it is whole
   spool::NamedCommits named_commits;  // likewise, if it is read from a WAL
   sctp::Orphans restated_orphans;     // by the snapshot that is under way

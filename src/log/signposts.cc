@@ -93,6 +93,7 @@ void Signposts::NameOthersInTurn(size_t offset) {
 // The store still has every commit that no disk has, so the first call finds all that the mate's disk lacks.
 void Signposts::NameCommitsThrough(uint64_t index) {
   const uint64_t named = std::exchange(commits_named_through_, index);
+  AppendRecord(named_commits_, WentOnFrom{replica_.went_on_from});
   for (const auto& [application, mailbox] : replica_.mailboxes.mailboxes()) {
     CommitsNamed signpost{application};
     for (const mailbox::Store::Consumed& commit : replica_.mailboxes.consumed()) {

@@ -33,6 +33,13 @@ struct CommitsNamed {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.consumed); }
 };
 
+// It goes with those. Only node::Recovery reads it.
+struct WentOnFrom {
+  static constexpr uint8_t kType = 4;
+  LogStamp end;  // as in spool::Head
+  static void Fields(auto& self, auto&& visit) { visit(self.end); }
+};
+
 using Signpost = std::variant<AssociationNamed, MailboxStanding, CommitsNamed>;
 
 // Writes those of one segment.

@@ -36,6 +36,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     order.copies.back().is_salvaged = copy->is_salvaged;
     order.copies.back().loss_ends_at = copy->loss_ends_at;
     order.copies.back().revealed = copy->revealed;
+    order.copies.back().went_on_from = copy->went_on_from;
     order.copies.back().maker = OwnNames();
     order.copies.back().deletions = &copy->deletions;
     order.copies.back().named_commits = &copy->named_commits;

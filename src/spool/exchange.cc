@@ -12,7 +12,7 @@ void CutHead(const Index& index, exchange::Piece& piece) {
   if (!index.head) return;
   const Head& head = *index.head;
   piece.head = {head.summary,      head.branch,        {},          head.is_partial, head.is_salvaged, head.index,
-                head.loss_ends_at, head.lacks_through, head.origin, head.maker};
+                head.loss_ends_at, head.lacks_through, head.origin, head.maker,      head.went_on_from};
   uint32_t next = piece.answers.release_piece;
   for (size_t size = 0; next < index.head->releases.size() && size < kPieceSize; ++next)
     size += piece.head->releases.emplace_back(index.head->releases[next]).bytes();

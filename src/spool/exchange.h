@@ -63,7 +63,7 @@ struct Message {
     visit(Appended(self.unused), Appended(self.hands_in_as), Appended(self.living));
     if (self.piece && self.piece->head) visit(Appended(self.piece->head->origin));
     for (auto& listed : self.spools) visit(Appended(listed.label.lineage.id));
-    if (self.piece && self.piece->head) visit(Appended(self.piece->head->maker));
+    if (self.piece && self.piece->head) Head::LastFields(*self.piece->head, visit);
   }
 };
 
@@ -86,6 +86,7 @@ struct Excerpt {
     if (!self.piece.head) return;
     Head::LaterFields(*self.piece.head, visit);
     visit(Appended(self.piece.head->origin));
+    Head::LastFields(*self.piece.head, visit);
   }
 };
 

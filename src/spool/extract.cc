@@ -61,6 +61,7 @@ Extract::Extract(Copy copy, const std::string& application)
   head_.origin = {NamesOfMailboxes(copy_), releases.keepers(), releases.seals().all(), position.offered};
   if (copy_.is_partial && copy_.named_commits) NameCommits(copy_.named_commits->Of(application));
   head_.origin->revealed = copy_.revealed;
+  head_.went_on_from = copy_.went_on_from;
   head_.maker = copy_.maker;
   head_.origin->owners = OwnersIn(position, copy_.epoch);
   if (copy_.mailboxes->Find(application) == nullptr) return;

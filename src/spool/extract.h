@@ -27,6 +27,7 @@ struct Copy {
   std::optional<uint64_t> loss_ends_at;
   LogStamp revealed;  // as in Origin
   std::vector<MachineId> maker;  // as in Head
+  LogStamp went_on_from;         // likewise
   const Deletions* deletions = nullptr;
   const NamedCommits* named_commits = nullptr;
 

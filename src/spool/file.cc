@@ -98,7 +98,10 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
     Head::LaterFields(head, decoder);
   }
   decoder(Appended(frame.label.lineage.id));
-  if (auto* const head = std::get_if<Head>(&frame.content)) decoder(Appended(head->origin), Appended(head->maker));
+  if (auto* const head = std::get_if<Head>(&frame.content)) {
+    decoder(Appended(head->origin));
+    Head::LastFields(*head, decoder);
+  }
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
 
@@ -181,7 +184,8 @@ std::vector<Bytes> FramesOf(const Label& label, const Head& head) {
     std::vector<mailbox::ReleasedNames> some;
     for (size_t size = 0; next != head.releases.end() && size < kMiB; ++next) size += some.emplace_back(*next).bytes();
     AppendChecked(frames.emplace_back(), label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch,
-                  some, pieces, head.is_partial, RestOfHead{head}, label.lineage.id, head.origin, head.maker);
+                  some, pieces, head.is_partial, RestOfHead{head}, label.lineage.id, head.origin, head.maker,
+                  head.went_on_from);
   } while (next != head.releases.end());
   return frames;
 }

@@ -84,8 +84,10 @@ struct Head {
   std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index. Zero, for a torn write.
   mailbox::DeliveryNumber
       lacks_through;             // A partial copy may lack the deliveries up to here. Zero if none, or unknown.
-  std::optional<Origin> origin;  // Version 2 wrote none. Whatever carries a head appends it, and then the next.
+  std::optional<Origin> origin;  // Version 2 wrote none. Whatever carries a head appends it, and then the LastFields.
   std::vector<MachineId> maker;  // the names of the machine that had the copy. Version 3.0.0 wrote none.
+  LogStamp
+      went_on_from;  // Its machine became primary with an earlier epoch's log up to here. Zero if that is not known.
   bool has_holes = false;        // Only read.
 
   std::span<const mailbox::Seal> seals() const { return origin ? origin->seals : std::span<const mailbox::Seal>(); }
@@ -99,6 +101,7 @@ struct Head {
     visit(Appended(self.is_salvaged), Appended(self.summary.seating), Appended(self.index), Appended(self.loss_ends_at),
           Appended(self.lacks_through), Appended(self.has_holes));
   }
+  static void LastFields(auto& self, auto&& visit) { visit(Appended(self.maker), Appended(self.went_on_from)); }
 };
 
 // Comes before an item of a block.

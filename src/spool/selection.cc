@@ -95,7 +95,13 @@ mailbox::ReleasedNames Selection::ConsumedInPartialCopies() const {
     const std::optional<Origin>& origin = HeadOf(*spool).origin;
     if (!origin) continue;
     names.AddAll(origin->consumed_by_id.revealed);
-    if (spool->index.label.epoch == reach.epoch) names.AddAll(origin->consumed_by_id.latest);
+    const LogStamp stamp = spool->index.stamp();
+    const auto had_all_of_it = [&](const Spool* successor) {
+      const LogStamp from = HeadOf(*successor).went_on_from;
+      return from.epoch == stamp.epoch && from >= stamp;
+    };
+    if (stamp.epoch == reach.epoch || std::ranges::any_of(given, had_all_of_it))
+      names.AddAll(origin->consumed_by_id.latest);
   }
   return names;
 }

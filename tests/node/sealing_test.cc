@@ -159,12 +159,25 @@ class CommitInAFillingWal : public BrokenCatchUp {
 TEST_F(CommitInAFillingWal, IsNotRepeated) { EXPECT_EQ(ReadAfterPowerCutOf(Side::kB), last_tsn - kCommitted); }
 
 // No batch of B's says that the commit was revealed, and A has freed it.
-TEST_F(CommitInAFillingWal, IsNotRepeatedThoughASuccessorsWalWasFillingToo) {
-  const fuzz::SmallPair::Wal with_the_commit_last = pair.wal(Side::kB);
-  JoinAndTakeOver(Side::kA);
-  pair.RunFor(600ms);  // for its disk to have the new epoch
-  ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kFilling);
-  pair.wal(Side::kB) = with_the_commit_last;
+class CommitInTheFirstOfTwoFillingWals : public CommitInAFillingWal {
+ protected:
+  void SetUp() override {
+    CommitInAFillingWal::SetUp();
+    const fuzz::SmallPair::Wal with_the_commit_last = pair.wal(Side::kB);
+    JoinAndTakeOver(Side::kA);
+    pair.RunFor(600ms);  // for its disk to have the new epoch
+    ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kFilling);
+    pair.wal(Side::kB) = with_the_commit_last;
+  }
+};
+
+TEST_F(CommitInTheFirstOfTwoFillingWals, IsNotRepeated) {
+  EXPECT_EQ(ReadAfterPowerCutOf(Side::kA), last_tsn - kCommitted);
+}
+
+TEST_F(CommitInTheFirstOfTwoFillingWals, IsNotRepeatedThoughTheArbiterHasLostItsRecord) {
+  pair.PowerOff(Side::kA);
+  pair.arbiter() = {.arbiter = 2};
   EXPECT_EQ(ReadAfterPowerCutOf(Side::kA), last_tsn - kCommitted);
 }
 

@@ -97,12 +97,13 @@ CommitReport Reporter::ReportOn(const Lineage& lineage) const {
 }
 
 ReportGathering::ReportGathering(Instant now, uint32_t reading, const Lineage& lineage, size_t workers,
-                                 Instant served_since)
+                                 Instant served_since, std::vector<CommitReport> known)
     : question_{reading, lineage},
       workers_(workers),
       workers_due_at_(served_since + kForWorkersToConnect),
       ask_at_(now),
-      give_up_at_(now + kPatienceForReports) {}
+      give_up_at_(now + kPatienceForReports),
+      reports_(std::move(known)) {}
 
 void ReportGathering::Flush(Instant now, Link& link) {
   if (state_ == State::kAtEndOfRound) {

@@ -51,14 +51,15 @@ class ReportGathering {
  public:
   // So many `workers` beside the reader had a share of that lineage. They may be about to connect, if the present one
   // has been `served_since` a moment only.
-  ReportGathering(Instant now, uint32_t reading, const Lineage& lineage, size_t workers, Instant served_since);
+  ReportGathering(Instant now, uint32_t reading, const Lineage& lineage, size_t workers, Instant served_since,
+                  std::vector<CommitReport> known);
 
   void Flush(Instant now, Link& link);
   void OnAnswer(const frame::CommitsReported& answer);
   bool is_done() const { return state_ == State::kDone; }
   // Whether it will look at every instance again before it is done, unless it gives one up.
   bool is_waiting(Instant now) const { return is_one_awaited_ || (state_ == State::kDue && now < ask_at_); }
-  std::vector<CommitReport> Take() { return std::move(reports_); }
+  const std::vector<CommitReport>& reports() const { return reports_; }
 
  private:
   enum class State : uint8_t { kDue, kAsked, kAtEndOfRound, kDone };

@@ -10,7 +10,10 @@ namespace hitless::client {
 // Reads what one ended lineage at a time has left, for the owner of the present one's mailbox. The primary has merged
 // the spools and left out what has been released. This leaves out what this instance, or another that lives, has had.
 //
-//   idle --> opening --> verifying --> open --> idle
+//   idle --> opening --> verifying --> announced --> claiming --> open --> idle
+//
+// An application may never read, and so must not keep other instances from giving theirs what they hold. So the spool
+// is claimed only at the first Read, and the others' reports are then gathered again.
 //
 // It closes once all is released, the primary has gone, or the ownership ends. An instance may have been deposed
 // without hearing of it, so it verifies its ownership before it tells the application of a spool.
@@ -29,7 +32,7 @@ class SpoolReader {
   bool OnFrame(const Link& link, const frame::FromGateway& frame);
   // `reads`: the application has been told that it owns the mailbox, and for all we know still does.
   void Flush(Instant now, std::span<Link> links, Session& session, bool reads);
-  bool wants_flush() const { return has_new_release_ || wants_blocks(); }
+  bool wants_flush() const { return has_new_release_ || wants_claim() || wants_blocks(); }
   // While the ownership is in doubt, Read gives nothing.
   void Hold(bool held) { is_held_ = pass_.is_own ? last_copies_.IsSpoolHeld(lineage()) : held; }
   // Its log may or may not have the open releases. Only to record them again gives a true answer.
@@ -49,7 +52,7 @@ class SpoolReader {
   Status release_status() const { return releases_.empty() ? outcome_ : Status::kTimedOut; }
 
  private:
-  enum class State { kIdle, kOpening, kVerifying, kOpen };
+  enum class State { kIdle, kOpening, kVerifying, kAnnounced, kClaiming, kOpen };
   // Only the end says whether the spool was damaged. So no release removes the spool before Read has returned that.
   enum class Ending : uint8_t { kUntold, kTold, kReleased };
 
@@ -114,7 +117,11 @@ class SpoolReader {
   frame::ClaimSpool Claim(Instant now) const;
   void FlushOwn(Instant now, const Session& session);
   void Announce(const Session& owner);
+  void Begin();
+  void Gather(Instant now);
+  LaterCommits LaterCommitsNow() const;
   void Close();
+  bool wants_claim() const { return pass_.state == State::kAnnounced && pass_.wanted; }
   bool wants_blocks() const;
   Status Readiness() const;
   void ReadItem(std::vector<Event>& events);

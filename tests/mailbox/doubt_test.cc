@@ -68,8 +68,9 @@ TEST_F(SilentOwner, GetsNothingOnceItsConnectionIsReset) {
 }
 
 TEST_F(Site, WorkerGetsNothingAfterAPauseThatIsShortOfTenSlowPings) {
+  for (Machine& machine : machines) machine.gateway.emplace("site", 1, /*ping_interval=*/100ms);
+  a().Serve(now, kFirst, {1});
   const AssociationId id = a().replica->Open();
-  for (Gateway* const gateway : {&a(), &b()}) gateway->server.SetPingInterval(100ms);
   Application& worker = StartOwner({.worker = true});
   worker.Drain();
   a().replica->Arrive(id, "one");
@@ -487,6 +488,19 @@ TEST_F(SilentOwner, DoesNotGetASendBackThatItsTwinHasReleasedFromTheSpool) {
   Wake();
   Run(300ms);
   EXPECT_THAT(owner.Drain(), ElementsAre("lost", "down 1 inbound? sends?"));
+}
+
+TEST_F(SilentOwner, GetsItsSendBackThoughItsTwinWasToldOfASpoolThatItDoesNotRead) {
+  const Bytes wal = a().replica->log;
+  PauseOverTheLineagesEnd();
+  application = &StartOwner({.auto_commit = false});
+  SpoolOnPrimary(wal, /*exact=*/false);
+  Run(2s);
+  ASSERT_THAT(application->Drain(), Contains(StartsWith("spooled")));
+  Wake();
+  Run(300ms);
+  EXPECT_THAT(owner.Drain(), Contains(StartsWith("unknown accepted")));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one")) << "a late reading leaves it out";
 }
 
 TEST_F(SilentOwner, DoubtsTheNoticesBehindALostThatItHasTaken) {

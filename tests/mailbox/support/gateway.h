@@ -29,7 +29,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
     bool closed = false;
   };
 
-  explicit Gateway(std::string pair = "site", uint64_t seed = 1);
+  explicit Gateway(std::string pair = "site", uint64_t seed = 1, Duration ping_interval = frame::kPingInterval);
 
   // Each takes its state from `log`, and makes a cold start if that is empty.
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});

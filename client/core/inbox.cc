@@ -48,26 +48,49 @@ void Inbox::LeaveMessagesToSpool() {
   TakeBack([](const Entry& entry) { return !entry.own && entry.event.As<Message>() != nullptr; });
 }
 
-bool Inbox::IsLost(const Lineage& lineage, const Entry& entry) const {
-  const bool is_notice = entry.event.As<SendFailed>() != nullptr && (entry.event.sequence != 0 || entry.number != 0);
-  if (!is_notice && entry.event.As<Message>() == nullptr) return false;
+bool Inbox::WaitsWithLoss(const Lineage& lineage, const Entry& entry) const {
   const auto returns = std::ranges::find_if(returns_, [&](const Returns& each) { return entry.place <= each.last; });
   return entry.own && returns != returns_.end() && returns->lineage == lineage;
+}
+
+bool Inbox::IsLost(const Lineage& lineage, const Entry& entry) const {
+  const bool is_notice = entry.event.As<SendFailed>() != nullptr && (entry.event.sequence != 0 || entry.number != 0);
+  return (is_notice || entry.event.As<Message>() != nullptr) && WaitsWithLoss(lineage, entry);
 }
 
 bool Inbox::HasLost(const Lineage& lineage, Condition condition) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) { return IsLost(lineage, entry) && condition(entry); });
 }
 
-// The last of a lineage's own notices may go. Its Lost stays.
 std::vector<Inbox::Entry> Inbox::TakeBackLost(const Lineage& lineage, Condition condition) {
   std::vector<Entry> taken = TakeBack([&](const Entry& entry) { return IsLost(lineage, entry) && condition(entry); });
+  FindLastOfReturns();
+  return taken;
+}
+
+// A Connect must still have its answer.
+void Inbox::TakeBackLostUps(const Lineage& lineage) {
+  absl::flat_hash_set<Association> untold;
+  for (Entry& entry : entries_) {
+    const auto* const up = entry.event.As<Up>();
+    if (up == nullptr || !WaitsWithLoss(lineage, entry)) continue;
+    untold.insert(up->association);
+    if (up->context != 0 && up->restart_of == 0) entry.event.what = Answered{up->context, Answer::kCancelled};
+  }
+  entries_.EraseIf([&](const Entry& entry) {
+    const bool is_news = entry.event.As<Up>() || entry.event.As<PathChanged>() || entry.event.As<Down>();
+    return is_news && untold.contains(entry.event.association()) && WaitsWithLoss(lineage, entry);
+  });
+  FindLastOfReturns();
+}
+
+// The last of a lineage's own notices may have gone. Its Lost stays.
+void Inbox::FindLastOfReturns() {
   for (Returns& returns : returns_) {
     const auto later = std::ranges::upper_bound(entries_, returns.last, {}, &Entry::place);
     returns.last = later != entries_.begin() ? std::prev(later)->place : std::min(returns.last, taken_);
   }
   last_own_ = returns_.back().last;
-  return taken;
 }
 
 std::vector<Inbox::Entry> Inbox::TakeBack(Condition condition) {
@@ -99,8 +122,11 @@ void Inbox::FlagNotices() {
   for (Entry& entry : entries_) entry.event.maybe_seen |= entry.event.As<SendFailed>() != nullptr;
 }
 
-void Inbox::FlagLostMessages() {
-  for (Entry& entry : entries_) entry.event.maybe_seen |= entry.own && entry.event.As<Message>() != nullptr;
+void Inbox::FlagLostDeliveries() {
+  for (Entry& entry : entries_) {
+    const bool has_own_rule = entry.event.As<SendFailed>() || entry.event.As<Resumed>();
+    entry.event.maybe_seen |= entry.own && entry.event.sequence != 0 && !has_own_rule;
+  }
 }
 
 void Inbox::FlagThrough(uint64_t sequence) {

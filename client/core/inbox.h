@@ -48,8 +48,10 @@ class Inbox {
   std::vector<Entry> TakeBackLost(const Lineage& lineage, Condition condition);
   // Another owner may have had the failures of the present lineage's sends.
   void FlagNotices();
-  // Another instance may read the messages that wait ahead of a Lost from their spool.
-  void FlagLostMessages();
+  // Another instance may have had the deliveries that wait ahead of a Lost, or may read them from their spool.
+  void FlagLostDeliveries();
+  // The application is not to hear of that lineage's associations whose Up still waits. None of their messages may.
+  void TakeBackLostUps(const Lineage& lineage);
   // Of the present lineage: another instance may have had those up to this sequence number.
   void FlagThrough(uint64_t sequence);
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
@@ -132,6 +134,8 @@ class Inbox {
 
   void NoteGap(Ticket through, Status status);
   Accepted NextAccepted() const;
+  bool WaitsWithLoss(const Lineage& lineage, const Entry& entry) const;
+  void FindLastOfReturns();
   bool IsLost(const Lineage& lineage, const Entry& entry) const;
   std::vector<Entry> TakeBack(Condition condition);
   bool has_entry() const;

@@ -88,6 +88,7 @@ class LastCopies::Finding {
   // After a real deposition the copy accounts for every message. If it lacks some, its primary was itself deposed, and
   // the spool's reader may not count this instance's commits. It does count a release.
   bool NeedsRelease(const Inbox::Entry& entry) const { return is_deposed_ && IsMessage(entry); }
+  bool is_deposed() const { return is_deposed_; }
   // Another instance may have had them.
   bool have_notices_passed_on() const { return have_notices_passed_on_; }
   bool Accounts(const Inbox::Entry& entry) const {
@@ -202,7 +203,7 @@ void LastCopies::OnAnswer(const frame::Kept& answer) {
     is_decided = DecideInPlace(*loss, answer) && is_decided;
   sure_since_ = is_decided ? std::optional(silences) : std::nullopt;
   if (!is_decided) return;
-  inbox_.FlagLostMessages();
+  inbox_.FlagLostDeliveries();
   patient_until_ = kNever;
 }
 
@@ -230,9 +231,12 @@ bool LastCopies::DecideInPlace(const LostOwnership& loss, const frame::Kept& ans
   const auto must_wait = [&](const Inbox::Entry& entry) {
     return !answer.is_final || finding.MayBeInReading(entry) || finding.NeedsRelease(entry);
   };
-  if (!inbox_.HasLost(loss.lineage, must_wait)) return true;
-  if (is_patient_) return false;
-  Hold({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, must_wait)});
+  if (inbox_.HasLost(loss.lineage, must_wait)) {
+    if (is_patient_) return false;
+    Hold({loss.lineage, loss.tenure.instance, inbox_.TakeBackLost(loss.lineage, must_wait)});
+  }
+  // A successor may have committed them, and a spool gives the Up of each association that has left something.
+  if (!answer.is_final || finding.is_deposed()) inbox_.TakeBackLostUps(loss.lineage);
   return true;
 }
 

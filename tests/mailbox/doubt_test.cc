@@ -207,6 +207,29 @@ TEST_F(OwnerWhoseTwinHasTakenOver, DoesNotGetThatSendBackWhileTheOldPrimaryIsAwa
   EXPECT_THAT(Read(), IsEmpty());
 }
 
+TEST_F(OwnerWhoseTwinHasTakenOver, IsNotToldOfAnAssociationWhoseUpThatHasCommitted) {
+  a().replica->Arrive(a().replica->Open(), "two");
+  Run();
+  owner.silent = true;
+  HaveAllCommittedBy(StartOwner({.auto_commit = false}));
+  WakeWithoutTheOldPrimary();
+  EXPECT_THAT(owner.Drain(), ElementsAre("lost", "down 1 inbound? sends?", "resumed ''"));
+}
+
+// It must hear of the end of each association that it knows, whoever else has.
+TEST_F(OwnerWhoseTwinHasTakenOver, GetsADownFlaggedThatThatHasCommitted) {
+  a().End(id);
+  Run();
+  owner.silent = true;
+  Application& twin = StartOwner({.auto_commit = false});
+  ASSERT_THAT(twin.Drain(), Contains(StartsWith("down 1")));
+  ASSERT_EQ(twin.Commit({}, "has all"), Status::kOk);
+  Run();
+  Kill(twin);
+  WakeWithoutTheOldPrimary();
+  EXPECT_THAT(owner.Drain(), ElementsAre("down 1 inbound? sends? (seen?)", "lost", "resumed ''"));
+}
+
 TEST_F(OwnerWhoseTwinHasTakenOver, GetsFromTheSpoolWhatThatHasNotCommitted) {
   owner.silent = true;
   Kill(StartOwner({.auto_commit = false}));

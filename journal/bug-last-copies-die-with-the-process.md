@@ -10,10 +10,10 @@
 
 **What failed, or was rejected.** To hand them in as a partial copy of the ended lineage would let the seal merge them with no operator. That needs a second kind of copy in the sealer, whose sends have no place in any log, and was not built.
 
-**Cost.** The operator, not the successor, gets them. They may repeat what the spool gives. If the lineage ends again while they are parked, they are in a spool of `NAME/aside`, which the operator must export and remove even if the library lives. A worker's or a twin's are listed while it still lives. The list takes 65,536.
+**Cost.** The operator, not the successor, gets them. They may repeat what the spool gives.
 
 **What the fix broke.** The outside test of the libraries found that each change copied and named all parked items, so 200,000 notices took 53 s to receive in place of 1 s (engine-3). They are now parked and withdrawn in few passes, which takes 1.8 s. A long pass also counted as a silence, so `LastCopies` heeds only long ones. In the simulator (`rejoin`, seed 146) one parked item of 115 KB filled a `receive_memory` of 34 KB, and every handshake was refused. Parked items now take at most an eighth of it.
 
-**Open.** What does not fit dies with the process. The spool of `NAME/aside` is engine-4.
+The room has [since been made enough](bug-parked-copies-lack-room.md), and [the spool of `NAME/aside` goes by itself](bug-parked-copies-stay-in-a-spool.md).
 
 **Test.** `HeldForTheSeal.*`. The simulator leaves the spools of set-aside messages to its operator, and counts no parked item as a copy.

@@ -10,4 +10,4 @@ Found by the outside test of the changes to spools and retained reads (spools-2)
 
 **Cost.** None.
 
-**Test.** `test_a_removal_without_a_primary_does_not_promise_the_older_copy`.
+**Test.** `test_a_removal_without_a_primary_does_not_promise_the_older_copy`. That nothing else is lost is shown by `SealsEvidence.OlderCopyHasNothingThatTheLaterLacksButWhatWasCommitted` and `.EmptyCopyOfARemovedSpoolTakesNoLaterOne`.

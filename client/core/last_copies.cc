@@ -36,14 +36,16 @@ const Introductions::All& LastCopies::AssociationsOf(const Lineage& lineage) con
   return loss != losses_.end() ? loss->associations : kNone;
 }
 
-void LastCopies::ForEachHeld(Visitor visit) const {
-  const auto visit_all = [&](const Batch& batch) {
-    const Introductions::All& associations = AssociationsOf(batch.lineage);
-    for (const Inbox::Entry& entry : batch.entries) visit(batch.lineage, entry.event, associations);
+void LastCopies::VisitHeld(size_t index, Visitor visit) const {
+  const auto visit_if_in = [&](const Batch& batch) {
+    const bool is_in = index < batch.entries.size();
+    if (is_in) visit(batch.lineage, batch.entries[index].event, AssociationsOf(batch.lineage));
+    index -= is_in ? 0 : batch.entries.size();
+    return is_in;
   };
-  std::ranges::for_each(batches_, visit_all);
-  std::ranges::for_each(spools_, visit_all);
-  for (const auto& [lineage, notice] : inbox_.in_doubt()) visit(lineage, notice.event, AssociationsOf(lineage));
+  if (std::ranges::any_of(batches_, visit_if_in) || std::ranges::any_of(spools_, visit_if_in)) return;
+  const auto& [lineage, notice] = inbox_.in_doubt().at(index);
+  visit(lineage, notice.event, AssociationsOf(lineage));
 }
 
 size_t LastCopies::held() const {
@@ -55,7 +57,7 @@ size_t LastCopies::held() const {
 
 void LastCopies::Hold(Batch batch) {
   batches_.push_back(std::move(batch));
-  ++batches_added_;
+  ++moves_;
 }
 
 // What one answer says of one ownership.
@@ -144,6 +146,7 @@ void LastCopies::HoldWhatIsInDoubt() {
 }
 
 void LastCopies::TakeBackNotices() {
+  if (!inbox_.in_doubt().empty()) ++moves_;
   std::vector<Batch> taken;
   for (auto& [lineage, notice] : inbox_.TakeBackInDoubt()) {
     if (taken.empty() || taken.back().lineage != lineage) {
@@ -251,6 +254,7 @@ void LastCopies::Decide(Batch batch, const frame::Kept& answer) {
       batch.entries.push_back(std::move(entry));
     } else {
       inbox_.ReturnInDoubt(batch.lineage, std::move(entry));
+      ++moves_;
     }
   }
   if (std::ranges::any_of(batch.entries, may_be_in_reading)) return batches_.push_back(std::move(batch));
@@ -258,6 +262,7 @@ void LastCopies::Decide(Batch batch, const frame::Kept& answer) {
     return;
   std::ranges::stable_sort(batch.entries, {}, [](const Inbox::Entry& entry) { return entry.event.association(); });
   spools_.push_back(std::move(batch));
+  ++moves_;
 }
 
 }  // namespace hitless::client

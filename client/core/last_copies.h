@@ -47,10 +47,11 @@ class LastCopies {
   }
   bool empty() const { return batches_.empty() && spools_.empty(); }  // apart from those in the inbox
   std::deque<Spool>& spools() { return spools_; }
-  // Visits all that has left its place, and that the application has neither taken nor released.
-  void ForEachHeld(Visitor visit) const;
-  size_t held() const;  // how many those are
-  uint64_t batches_added() const { return batches_added_; }
+  // It holds all that has left its place, and that the application has neither taken nor released.
+  size_t held() const;
+  // Each of those keeps its index for as long as this stays the same.
+  std::pair<uint64_t, size_t> arrangement() const { return {moves_, held()}; }
+  void VisitHeld(size_t index, Visitor visit) const;
   std::deque<mailbox::SpoolBlock> BlocksOf(const Spool& spool) const;
 
  private:
@@ -91,7 +92,7 @@ class LastCopies {
   Instant patient_until_ = kNever;  // for those that wait in their place
   bool is_patient_ = false;
   std::vector<Batch> batches_;
-  uint64_t batches_added_ = 0;
+  uint64_t moves_ = 0;  // into the batches or the spools, and from there to the inbox
   std::deque<Spool> spools_;
 };
 

@@ -4,12 +4,13 @@
 
 namespace hitless::client {
 
-Link::Link(const Options& options, size_t endpoint, Transport& transport, bool is_inside)
+Link::Link(const Options& options, size_t endpoint, Transport& transport, bool is_inside, mailbox::InstanceId library)
     : options_(options),
       endpoint_(endpoint),
       transport_(transport),
       local_(IsLocal(options.endpoints[endpoint])),
-      is_inside_(is_inside) {}
+      is_inside_(is_inside),
+      library_(library) {}
 
 void Link::OnConnected(Instant now) {
   state_ = State::kOpen;
@@ -17,9 +18,10 @@ void Link::OnConnected(Instant now) {
   announced_ = {};
   claimed_ = {};
   frames_ = RecordStream(frame::kMaxSize);
-  AppendRecord(
-      output_,
-      frame::Hello{.application = options_.application, .revision = frame::kRevision, .is_inside = is_inside_});
+  AppendRecord(output_, frame::Hello{.application = options_.application,
+                                     .revision = frame::kRevision,
+                                     .is_inside = is_inside_,
+                                     .library = library_});
 }
 
 void Link::OnClosed(Instant now, Duration redial_after) {

@@ -20,7 +20,7 @@ class Link {
     friend bool operator==(const Presence&, const Presence&) = default;
   };
 
-  Link(const Options& options, size_t endpoint, Transport& transport, bool is_inside);
+  Link(const Options& options, size_t endpoint, Transport& transport, bool is_inside, mailbox::InstanceId library);
 
   void OnConnected(Instant now);
   void OnClosed(Instant now, Duration redial_after);
@@ -65,6 +65,7 @@ class Link {
   Transport& transport_;
   bool local_;  // over a Unix socket, whose far end cannot vanish without a word
   bool is_inside_;
+  mailbox::InstanceId library_;  // as in frame::Hello
   State state_ = State::kClosed;
   Instant dial_at_ = kLongAgo;
   Instant last_heard_ = kLongAgo;

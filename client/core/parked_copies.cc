@@ -1,19 +1,11 @@
 #include "core/parked_copies.h"
 
-#include "mailbox/aside_queue.h"
-
 namespace hitless::client {
 namespace {
 
 using mailbox::AsideItem;
 
-// It is no other item's, so that to withdraw it leaves what the application itself has set aside.
-std::string ParkedName(const Lineage& lineage, const Event& event) {
-  if (const auto* const failed = event.As<SendFailed>())
-    return fmt::format("held-{:016x}-{:016x}", lineage.number(), failed->name);
-  const MessageName& name = event.As<Message>()->name;
-  return "held-" + mailbox::NameOfMessage(name.lineage, uint64_t{name.local_tag} << 32 | name.peer_tag, name.tsn);
-}
+constexpr size_t kStepsInSlice = 2048;
 
 AsideItem ToAsideItem(std::string name, const Event& event, const Introductions::All& associations) {
   const auto* const failed = event.As<SendFailed>();
@@ -35,51 +27,69 @@ AsideItem ToAsideItem(std::string name, const Event& event, const Introductions:
 
 }  // namespace
 
-void ParkedCopies::Flush(const Lineage& present, std::span<const Link> links) {
-  if (std::exchange(lineage_, present) != present) {
-    parked_.clear();
-    batches_followed_ = held_ = 0;
-  }
-  // A pass takes long, so what has gone is withdrawn only once that is half of all.
-  const size_t held = last_copies_.held();
-  const bool is_due = last_copies_.batches_added() != batches_followed_ || (held_ > 0 && held <= held_ / 2);
-  const auto serves = [&](const Link& link) { return link.Serves(present); };
-  if (!is_due || std::ranges::none_of(links, serves)) return;
-
-  mailbox::AsideChange change{.are_parked = true};
-  size_t bytes = 0;
-  bool is_sent = true;
-  const auto send_if_full = [&] {
-    constexpr size_t kMostBytes = kMiB;
-    if (change.added.size() + change.withdrawn.size() < mailbox::AsideChange::kMostItems && bytes < kMostBytes) return;
-    is_sent = Send(change, links);
-    bytes = 0;
-  };
-  size_t seen = 0;
-  absl::btree_set<std::string> gone = parked_;
-  last_copies_.ForEachHeld([&](const Lineage& lineage, const Event& event, const Introductions::All& associations) {
-    if (++seen > mailbox::AsideQueue::kMostItems) return;
-    std::string name = ParkedName(lineage, event);
-    if (gone.erase(name) > 0 || !is_sent) return;
-    bytes += change.added.emplace_back(ToAsideItem(std::move(name), event, associations)).payload.size();
-    send_if_full();
-  });
-  for (auto name = gone.begin(); name != gone.end() && is_sent; ++name) {
-    change.withdrawn.push_back(*name);
-    send_if_full();
-  }
-  if (!is_sent || !Send(change, links)) return;
-  batches_followed_ = last_copies_.batches_added();
-  held_ = held;
+// It is no other item's, so that to withdraw it leaves what the application itself has set aside.
+std::string ParkedCopies::NameOf(const Key& key) {
+  const auto& [is_notice, name] = key;
+  if (is_notice) return fmt::format("held-{:016x}-{:016x}", name.lineage, name.tsn);
+  return "held-" + mailbox::NameOfMessage(name.lineage, uint64_t{name.local_tag} << 32 | name.peer_tag, name.tsn);
 }
 
-bool ParkedCopies::Send(mailbox::AsideChange& change, std::span<const Link> links) {
-  if (change.added.empty() && change.withdrawn.empty()) return true;
+void ParkedCopies::Flush(const Lineage& present, std::span<const Link> links) {
+  if (std::exchange(lineage_, present) != present) {
+    if (parked_in_.size() == mailbox::AsideChange::kMostLineages) parked_in_.erase(parked_in_.begin());
+    parked_in_.push_back(present);
+    BeginSweep();
+  }
+  if (std::ranges::none_of(links, [&](const Link& link) { return link.Serves(present); })) return;
+  if (last_copies_.arrangement() != arrangement_) BeginSweep();
+  for (size_t step = 0; step < kStepsInSlice && (next_ || !gone_.empty()); ++step) {
+    if (!SendIfItHas(mailbox::AsideChange::kMostItems, links)) return;
+    if (!gone_.empty()) {
+      change_.withdrawn.push_back(NameOf(gone_.back()));
+      gone_.pop_back();
+    } else if (*next_ < arrangement_.second) {
+      last_copies_.VisitHeld((*next_)++, std::bind_front(&ParkedCopies::Park, this));
+    } else {
+      FindGone();
+    }
+  }
+  if (SendIfItHas(1, links) && !next_ && gone_.empty()) parked_in_.erase(parked_in_.begin(), parked_in_.end() - 1);
+}
+
+void ParkedCopies::BeginSweep() {
+  arrangement_ = last_copies_.arrangement();
+  ++sweep_;
+  next_ = 0;
+}
+
+void ParkedCopies::Park(const Lineage& lineage, const Event& event, const Introductions::All& associations) {
+  const auto* const failed = event.As<SendFailed>();
+  const Key key(failed != nullptr, failed != nullptr ? MessageName{.lineage = lineage.number(), .tsn = failed->name}
+                                                     : event.As<Message>()->name);
+  if (std::exchange(parked_[key], {sweep_, lineage_.number()}).lineage == lineage_.number()) return;
+  bytes_in_change_ += change_.added.emplace_back(ToAsideItem(NameOf(key), event, associations)).payload.size();
+}
+
+void ParkedCopies::FindGone() {
+  next_.reset();
+  for (const auto& [key, parked] : parked_) {
+    if (parked.sweep != sweep_) gone_.push_back(key);
+  }
+  absl::erase_if(parked_, [&](const auto& entry) { return entry.second.sweep != sweep_; });
+}
+
+// The gateway withdraws before it adds, so no withdrawal may join a change that adds.
+bool ParkedCopies::SendIfItHas(size_t items, std::span<const Link> links) {
+  constexpr size_t kMostBytes = kMiB;
+  const bool would_mix = !change_.added.empty() && !gone_.empty();
+  if (change_.added.size() + change_.withdrawn.size() < items && bytes_in_change_ < kMostBytes && !would_mix)
+    return true;
+  change_.parked_in = parked_in_;
   Bytes encoded;
-  Encoder{encoded}(change);
+  Encoder{encoded}(change_);
   if (aside_.Add(encoded, links) == 0) return false;
-  for (AsideItem& item : std::exchange(change.added, {})) parked_.insert(std::move(item.name));
-  for (const std::string& name : std::exchange(change.withdrawn, {})) parked_.erase(name);
+  change_ = {.are_parked = true};
+  bytes_in_change_ = 0;
   return true;
 }
 

@@ -2,22 +2,40 @@
 
 #include <fmt/core.h>
 
+#include "mailbox/send_memory.h"
+
 namespace hitless::mailbox {
 
 AsideQueue* AsideDesk::AsideOf(const std::string& application) {
   if (AsideQueue::IsMailboxOfOne(application)) return nullptr;
-  return &aside_queues_.try_emplace(application, service_, application).first->second;
+  AsideQueue& queue = aside_queues_.try_emplace(application, service_, application).first->second;
+  absl::flat_hash_set<uint32_t> libraries;
+  for (const auto& [id, each] : connections_) {
+    if (each->library != InstanceId{}) libraries.insert(AsideQueue::TagOf(each->library));
+  }
+  queue.SetConnected(std::move(libraries));
+  return &queue;
+}
+
+// All that the libraries can have had when a lineage ended: its unconfirmed sends, and the messages in their buffers.
+// Those are charged up to twice what their frames take.
+size_t AsideDesk::MostParkedBytes() const {
+  const size_t messages = std::min(config_.receive_memory, 2 * frame::kMaxCredit * connections_.size());
+  return config_.send_memory + kSendMemorySlack + messages;
 }
 
 bool AsideDesk::SetAside(const std::string& application, std::span<const AsideItem> items, InstanceId parked_by) {
-  return AsideOf(application)->Add(items, MostAsideBytes(config_), parked_by);
+  return AsideOf(application)
+      ->Add(items, parked_by != InstanceId{} ? MostParkedBytes() : MostAsideBytes(config_), parked_by);
 }
 
 bool AsideDesk::Change(const Connection& connection, const AsideChange& change) {
-  const auto& [added, are_parked, withdrawn, retention] = change;
+  const auto& [added, are_parked, withdrawn, retention, parked_in] = change;
   Retain(connection, retention);
-  AsideOf(connection.application)->Remove(withdrawn, *PermitRemoval(proof::OwnersWord{.is_given = true}));
-  const bool has_all = SetAside(connection.application, added, are_parked ? connection.instance : InstanceId{});
+  AsideQueue& queue = *AsideOf(connection.application);
+  queue.Remove(withdrawn, *PermitRemoval(proof::OwnersWord{.is_given = true}));
+  const bool has_all = SetAside(connection.application, added, are_parked ? connection.library : InstanceId{});
+  if (!parked_in.empty()) queue.ReleaseEarlierCopies(change);
   return has_all && (retention.run == 0 || !RetainedOf(connection.application)->is_full());
 }
 

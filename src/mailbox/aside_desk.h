@@ -26,6 +26,7 @@ class AsideDesk {
   void SweepRetained(Instant now);
 
  private:
+  size_t MostParkedBytes() const;
   void Retain(const Connection& connection, const Retention& change);
   bool HasLetGo(uint32_t former_owner) const;
 

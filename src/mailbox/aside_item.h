@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/codec.h"
+#include "base/names.h"
 #include "sctp/types/config.h"
 
 namespace hitless::mailbox {
@@ -84,14 +85,17 @@ struct Retention {
 // What an instance asks. To carry it out twice changes nothing more.
 struct AsideChange {
   static constexpr size_t kMostItems = 512;
+  static constexpr size_t kMostLineages = 16;
 
   std::vector<AsideItem> added;
-  bool are_parked = false;             // It may still finish those, so they count only once it is no longer the owner.
+  bool are_parked = false;             // It may still finish those, so they count only while it is not connected.
   std::vector<std::string> withdrawn;  // It has finished those.
   Retention retention;
+  // It may have parked the same items in these lineages. Their spools need not keep what is added or withdrawn here.
+  std::vector<Lineage> parked_in;
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.added, self.are_parked, self.withdrawn, Appended(self.retention));
+    visit(self.added, self.are_parked, self.withdrawn, Appended(self.retention), Appended(self.parked_in));
   }
 };
 

@@ -63,8 +63,16 @@ bool AsideQueue::Room::Take(const AsideItem& item) {
 
 AsideQueue::Room AsideQueue::RoomLeft(size_t most_bytes) const {
   const Mailbox* const mailbox = service_.store.Find(mailbox_);
-  return {kMostItems - std::min(kMostItems, places_.size()),
-          most_bytes - std::min(most_bytes, mailbox ? mailbox->failed_send_bytes() : 0)};
+  const size_t bytes = mailbox ? mailbox->failed_send_bytes() - mailbox->parked_bytes() : 0;
+  return {kMostItems - std::min(kMostItems, places_.size() - CountParked()), most_bytes - std::min(most_bytes, bytes)};
+}
+
+bool AsideQueue::HasRoomToPark(size_t most_bytes) const {
+  constexpr size_t kBesidePayload = 128;  // A library's item has no more, with its name and an address.
+  const Mailbox* const mailbox = service_.store.Find(mailbox_);
+  const size_t count = CountParked();
+  return count < most_bytes / sctp::Charge(1) &&
+         (mailbox == nullptr || mailbox->parked_bytes() < most_bytes + count * kBesidePayload);
 }
 
 std::optional<AsideItem> AsideQueue::ItemAt(DeliveryNumber number) const {
@@ -81,7 +89,6 @@ bool AsideQueue::IsNamesake(const AsideItem& item) const {
 
 // The cursor passes each at once, so that any one can be removed by itself.
 bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by) {
-  bool has_all = true;
   for (const AsideItem& item : items) {
     if (IsNamesake(item) && parked_by == InstanceId{}) {
       AsideItem renamed = item;
@@ -100,11 +107,8 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
       };
       if (is_settled && !says_more()) continue;
       Remove({&item.name, 1}, *PermitRemoval(proof::SuccessorInTurn{.is_taken = true}));
-    } else if (!RoomLeft(most_bytes).Take(item)) {
+    } else if (parked_by != InstanceId{} ? !HasRoomToPark(most_bytes) : !RoomLeft(most_bytes).Take(item)) {
       return false;
-    } else if (parked_by != InstanceId{} && item.payload.size() > most_bytes) {
-      has_all = false;  // It could fill all the memory, and so keep the peers out. Its instance still has it.
-      continue;
     }
     if (!mailbox) service_.recorder.Record(Regrouped{mailbox_});  // It makes the mailbox, with no owner.
     Bytes encoded;
@@ -115,7 +119,7 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
     Commit(mailbox_, number, {.set_aside = {number}});
     Enter(number, send);
   }
-  return has_all;
+  return true;
 }
 
 void AsideQueue::Remove(std::span<const std::string> names, Permit) {
@@ -128,6 +132,20 @@ void AsideQueue::Remove(std::span<const std::string> names, Permit) {
   }
   std::ranges::sort(selection.released);
   if (!selection.empty()) Commit(mailbox_, {}, std::move(selection));
+}
+
+void AsideQueue::ReleaseEarlierCopies(const AsideChange& change) {
+  ReleasedNames names;
+  for (const std::string& name : change.withdrawn) names.AddItem({DigestOfName(name)});
+  for (const AsideItem& item : change.added) {
+    if (const uint64_t digest = DigestOfName(item.name); places_.contains(digest)) names.AddItem({digest});
+  }
+  for (const Lineage& lineage : change.parked_in) {
+    if (names.empty() || lineage == service_.lineage) continue;
+    names.lineage = lineage;
+    service_.recorder.Record(
+        SpoolReleased{.sequence = service_.store.releases().last() + 1, .application = mailbox_, .names = names});
+  }
 }
 
 // An address counts only if the peer has shown that it has it, since any peer can list one.
@@ -158,6 +176,7 @@ std::optional<AssociationId> AsideQueue::AssociationFor(const AsideItem& item, A
 AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationId successor, bool has_paused_reader) {
   const auto place = places_.find(DigestOfName(name));
   if (place == places_.end()) return fmt::format("no message named {} is set aside", name);
+  if (connected_.contains(place->second.parked_by)) return fmt::format("a living instance still holds {}", name);
   const DeliveryNumber number = place->second.number;
   const std::optional<AsideItem> item = ItemAt(number);
   if (!item) return fmt::format("{} cannot be read", name);
@@ -205,14 +224,10 @@ bool AsideQueue::Skip(Entry waiting, size_t most_bytes) {
   return true;
 }
 
-uint32_t AsideQueue::OwnersTag() const {
-  const InstanceId owner = service_.store.PositionOf(application_).owner;
-  return owner == InstanceId{} ? kNobody : TagOf(owner);
-}
-
 size_t AsideQueue::size() const {
-  const auto parked = parked_.find(OwnersTag());
-  return places_.size() - (parked == parked_.end() ? 0 : parked->second);
+  size_t shown = 0;
+  for (const auto& [library, count] : parked_) shown += connected_.contains(library) ? 0 : count;
+  return shown;
 }
 
 std::vector<AsideQueue::Entry> AsideQueue::List(DeliveryNumber& after) const {
@@ -224,7 +239,7 @@ std::vector<AsideQueue::Entry> AsideQueue::List(DeliveryNumber& after) const {
     const auto [number, delivery] = *each;
     after = number;
     const auto* const failed = ContentOf<SendFailed>(&delivery);
-    if (!failed || failed->send.message.payload_protocol == OwnersTag()) continue;
+    if (!failed || connected_.contains(failed->send.message.payload_protocol)) continue;
     bytes += delivery.charge();
     if (std::optional<AsideItem> item = ItemIn(failed->send)) page.push_back({after, *std::move(item)});
   }

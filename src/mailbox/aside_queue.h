@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/removal.h"
 #include "mailbox/aside_item.h"
@@ -13,7 +14,10 @@ namespace hitless::mailbox {
 //
 // They lie in a second mailbox, which nobody attaches to, each as a failed send whose payload is the encoded item. So
 // they are replicated, logged and spooled like any delivery, by facts that every version reads. The send's context is a
-// digest of the name, and its payload protocol says which instance has parked it. This object only indexes them.
+// digest of the name, and its payload protocol says which library has parked it. This object only indexes them.
+//
+// A *parked* item is the copy of one that a library holds. It has a room of its own, and is hidden from the operator
+// while that library is connected.
 class AsideQueue {
  public:
   struct Entry {
@@ -40,9 +44,12 @@ class AsideQueue {
   AsideQueue(const Service& service, std::string application);
 
   // One that is there changes nothing, unless that is parked. Another payload under a known name gets a longer name.
-  // Returns false if there is no room for all.
+  // Returns false if there is no room for all. With `parked_by`, `most_bytes` is in units of their payloads' charge.
   bool Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by = {});
   void Remove(std::span<const std::string> names, Permit permit);
+  // Has the spools of `change.parked_in` leave out its items, unless one of them has not been added here.
+  void ReleaseEarlierCopies(const AsideChange& change);
+  void SetConnected(absl::flat_hash_set<uint32_t> tags) { connected_ = std::move(tags); }  // of the libraries
   // Puts it at the end of the application's mailbox, or of the send queue if it is unsent, on the association that has
   // its peer's address and both its ports. Only the operator can tell a link's `successor` with another port from a
   // parallel link. With `has_paused_reader`, it refuses a message that a program has read.
@@ -51,7 +58,7 @@ class AsideQueue {
   bool Skip(Entry waiting, size_t most_bytes);
 
   Room RoomLeft(size_t most_bytes) const;
-  size_t size() const;  // without what the owner has parked
+  size_t size() const;  // without what is hidden
   // Each of these gives a page, and moves its argument past it. That stays as it was at the end.
   std::vector<Entry> List(DeliveryNumber& after) const;
   std::vector<Entry> ListWaiting(Bookmark& bookmark) const;       // in the application's mailbox
@@ -71,13 +78,15 @@ class AsideQueue {
   void Commit(const std::string& mailbox, DeliveryNumber through, Selection selection);
   std::optional<AssociationId> AssociationFor(const AsideItem& item, AssociationId successor) const;
   std::optional<Entry> DescribeWaiting(const Mailbox& mailbox, DeliveryNumber number) const;
-  uint32_t OwnersTag() const;
+  size_t CountParked() const { return places_.size() - (parked_.contains(0) ? parked_.at(0) : 0); }
+  bool HasRoomToPark(size_t most_bytes) const;
 
   Service service_;
   std::string application_;
   std::string mailbox_;
   absl::flat_hash_map<uint64_t, Place> places_;   // by the digest of the name
   absl::flat_hash_map<uint32_t, size_t> parked_;  // how many, by whom
+  absl::flat_hash_set<uint32_t> connected_;
 };
 
 }  // namespace hitless::mailbox

@@ -13,6 +13,7 @@ struct Connection {
   std::string application;  // until it is greeted, the name that the host authenticated
   bool greeted = false;
   bool is_inside = false;  // as in Line
+  InstanceId library;      // as in frame::Hello
   Instant greeted_at = kLongAgo;
   FrameReader reader;  // unless the host has its own
 

@@ -36,6 +36,8 @@ struct SendFailed {
   sctp::SendOutcome outcome = sctp::SendOutcome::kUnknown;
   sctp::Send send;
 
+  // It is a copy of what a library holds: see AsideQueue.
+  bool is_parked() const { return association == AssociationId{} && send.message.payload_protocol % 2 == 1; }
   friend bool operator==(const SendFailed&, const SendFailed&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.association, self.outcome, self.send); }
 };

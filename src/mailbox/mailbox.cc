@@ -14,6 +14,10 @@ constexpr size_t kLongBacklog = 16 * kMiB;
 AssociationId WindowOf(const Received& received) { return received.association; }
 AssociationId WindowOf(const auto&) { return {}; }
 
+// Parked copies take no receive memory, since they could fill it and so keep the peers out.
+bool IsParked(const SendFailed& failed) { return failed.is_parked(); }
+bool IsParked(const auto&) { return false; }
+
 }  // namespace
 
 const Delivery& Mailbox::PushBack(Delivery&& delivery) {
@@ -311,14 +315,20 @@ void Mailbox::ChecksumIfBehindBacklog(const Delivery& delivery) const {
 void Mailbox::ChargeAll() const {
   for (const Deliveries::Entry each : deliveries_.From({})) {
     const size_t charge = each.delivery.charge();
-    each.delivery.Visit([&](const auto& content) { associations_->ChargeUnread(WindowOf(content), charge); });
+    each.delivery.Visit([&](const auto& content) {
+      if (!IsParked(content)) associations_->ChargeUnread(WindowOf(content), charge);
+    });
   }
 }
 
 void Mailbox::Enter(const Delivery& delivery) {
   ChecksumIfBehindBacklog(delivery);
   delivery.Visit([&](const auto& content) {
-    associations_->ChargeUnread(WindowOf(content), delivery.charge());
+    if (IsParked(content)) {
+      parked_bytes_ += delivery.charge();
+    } else {
+      associations_->ChargeUnread(WindowOf(content), delivery.charge());
+    }
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
                [&](const SendFailed& failed) {
                  failed_send_bytes_ += delivery.charge();
@@ -330,7 +340,11 @@ void Mailbox::Enter(const Delivery& delivery) {
 
 void Mailbox::Leave(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
-    associations_->RefundUnread(WindowOf(content), delivery.charge());
+    if (IsParked(content)) {
+      parked_bytes_ -= delivery.charge();
+    } else {
+      associations_->RefundUnread(WindowOf(content), delivery.charge());
+    }
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
                [&](const SendFailed& failed) {
                  failed_send_bytes_ -= delivery.charge();

@@ -78,6 +78,7 @@ class Mailbox {
   // For a snapshot, which walks it downwards. It moves back with its delivery when that is overtaken.
   std::shared_ptr<DeliveryNumber> MarkLast() const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
+  size_t parked_bytes() const { return parked_bytes_; }  // among those
   // The highest number up to `through` that lies before every send of that association whose notice is here.
   RequestNumber BeforeFailedSendsOf(AssociationId id, RequestNumber through) const;
   bool HasFailedRelayedSends(AssociationId id) const { return failed_sends_.HasRelayed(id); }
@@ -115,6 +116,7 @@ class Mailbox {
   std::vector<sctp::AssociationInfo> moved_downs_;
   mutable std::vector<std::weak_ptr<DeliveryNumber>> bookmarks_;
   size_t failed_send_bytes_ = 0;
+  size_t parked_bytes_ = 0;
   FailedSendNumbers failed_sends_;
 };
 

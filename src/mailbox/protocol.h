@@ -77,9 +77,11 @@ struct Hello {
   std::string application;
   uint8_t revision = kRevision;
   bool is_inside = false;  // It is the proxy of this very process. See Line.
+  InstanceId library;      // the same on all connections of one library, whatever it bids as
   static void Fields(auto& self, auto&& visit) {
     if constexpr (requires { self.revision = 0; }) self.revision = 0;  // Version 1.0.0 sends none.
-    visit(self.magic, self.version, self.application, Appended(self.revision), Appended(self.is_inside));
+    visit(self.magic, self.version, self.application, Appended(self.revision), Appended(self.is_inside),
+          Appended(self.library));
   }
 };
 

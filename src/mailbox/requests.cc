@@ -15,7 +15,6 @@ using frame::Fault;
 using frame::Refusal;
 
 // The library keeps to the limits by itself, overshooting by one request at most. It must never meet ours.
-constexpr size_t kSendMemorySlack = 64 * kMiB;
 
 using Sending = std::optional<sctp::Store::Sending>;
 

@@ -3,7 +3,11 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "base/bytes.h"
+
 namespace hitless::mailbox {
+
+inline constexpr size_t kSendMemorySlack = 64 * kMiB;  // A library may go so far past what it is granted.
 
 // How much of the send memory each application is told that it may use, and beyond what the gateway refuses it.
 //

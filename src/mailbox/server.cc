@@ -300,6 +300,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
                    "the application's library, or its `hitless exec`, is older than 3.0.0; upgrade it"};
   }
   connection.greeted = true;
+  connection.library = hello.library;
   connection.is_inside = hello.is_inside && config_.pools.contains(hello.application);
   absences_.OnHeard(connection.application);
   connection.greeted_at = connection.last_heard;
@@ -378,9 +379,10 @@ std::optional<Refusal> Server::OnRelayCommit(Connection& connection, const frame
 
 // Any instance may ask, since one that has the last copy of a message may have lost its place with the state.
 std::optional<Refusal> Server::OnSetAside(const Connection& connection, const frame::SetAside& request) {
-  const auto& [added, are_parked, withdrawn, retention] = request.change;
+  const auto& [added, are_parked, withdrawn, retention, parked_in] = request.change;
   if (std::max(added.size(), withdrawn.size()) > AsideChange::kMostItems ||
-      retention.block.size() > 2 * sctp::kMaxMessageSize || !std::ranges::all_of(added, &AsideItem::IsSound)) {
+      parked_in.size() > AsideChange::kMostLineages || retention.block.size() > 2 * sctp::kMaxMessageSize ||
+      !std::ranges::all_of(added, &AsideItem::IsSound)) {
     return Refusal{Fault::kMalformed, "too much is to be set aside at once"};
   }
   if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) {

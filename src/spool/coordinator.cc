@@ -1,5 +1,7 @@
 #include "spool/coordinator.h"
 
+#include "mailbox/aside_queue.h"
+
 namespace hitless::spool {
 namespace {
 
@@ -26,8 +28,10 @@ std::vector<Lineage> RememberedForLibraries(const mailbox::Releases& releases) {
   const std::span<const mailbox::Seal> latest = LatestOf(releases.seals());
   for (auto seal = latest.rbegin(); seal != latest.rend(); ++seal) {
     size_t names = 0;
-    for (const auto& [serial, piece] : releases.pieces())
-      names += piece.names->lineage == seal->lineage ? piece.names->size() : 0;
+    for (const auto& [serial, piece] : releases.pieces()) {
+      const bool may_be_asked_for = !mailbox::AsideQueue::IsMailboxOfOne(piece.application);
+      if (may_be_asked_for && piece.names->lineage == seal->lineage) names += piece.names->size();
+    }
     if (names > room) continue;
     room -= names;
     lineages.push_back(seal->lineage);

@@ -41,7 +41,10 @@ bool ReleaseFilter::Has(const mailbox::SpoolBlock& block, size_t item) const {
   if (block.is_table()) return UnreleasedEntries(block).empty();
   if (!block.checkpoint.empty()) return HasItem(DigestOfCheckpoint(block));
   if (item < block.messages.size()) return HasMessage(block.association, block.messages[item].tsns.first);
-  return HasItem(mailbox::DigestOfSend(block.association.id, block.sends[item - block.messages.size()]));
+  const sctp::Send& send = block.sends[item - block.messages.size()];
+  // A set-aside item has no association, and is released by the digest of its name: see mailbox::AsideQueue.
+  if (block.association.id == AssociationId{} && HasItem({send.context})) return true;
+  return HasItem(mailbox::DigestOfSend(block.association.id, send));
 }
 
 bool ReleaseFilter::Covers(mailbox::ReleasedNames::Range range) const {

@@ -1,5 +1,6 @@
 #include "spool/sealer.h"
 
+#include "mailbox/aside_queue.h"
 #include "spool/hand_ins.h"
 #include "spool/notices.h"
 #include "spool/traces.h"
@@ -351,6 +352,14 @@ void Sealer::TryToSeal(const Lineage& lineage, Round& round) {
   round.decisions.seals.push_back(std::move(seal));
 }
 
+// Nobody reads a spool of set-aside items to its end, but a library releases those that it had parked.
+bool Sealer::IsUnparked(const Seal::Share& share, const Lineage& lineage) const {
+  if (!mailbox::AsideQueue::IsMailboxOfOne(share.application)) return false;
+  const Selection selection = Select(share.application, lineage);
+  const auto has_items = [](const Spool* spool) { return spool->index.Unreleased().sends > 0; };
+  return !Lacks(selection, share) && MissingOf(share).empty() && std::ranges::none_of(selection.given, has_items);
+}
+
 // A share ends when all that it had to give has been read, or removed by the operator.
 void Sealer::Tend(const Seal& seal, Round& round) {
   bool is_released = true;
@@ -363,7 +372,8 @@ void Sealer::Tend(const Seal& seal, Round& round) {
     const std::optional<Selection> rest = SelectAfterRemoval(share, seal.lineage);
     if (was_read(notice) && !is_only_notice_removed) {
       is_whole = false;
-    } else if (share.is_empty || std::ranges::all_of(share.to_be_read(), was_read) || (rest && rest->IsEmpty())) {
+    } else if (share.is_empty || std::ranges::all_of(share.to_be_read(), was_read) || (rest && rest->IsEmpty()) ||
+               IsUnparked(share, seal.lineage)) {
       Dismiss(share, seal.lineage, round);
     } else {
       is_released = false;

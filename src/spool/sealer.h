@@ -46,6 +46,7 @@ class Sealer {
   std::optional<Selection> SelectAfterRemoval(const mailbox::Seal::Share& share, const Lineage& lineage) const;
   std::vector<SpoolId> MissingOf(const mailbox::Seal::Share& share) const;
   std::vector<Lineage> Unreleased(const View& view) const;
+  bool IsUnparked(const mailbox::Seal::Share& share, const Lineage& lineage) const;
   void TryToSeal(const Lineage& lineage, Round& round);
   void Tend(const mailbox::Seal& seal, Round& round);
   void Tend(const mailbox::Seal::Share& share, const Lineage& lineage, Round& round);

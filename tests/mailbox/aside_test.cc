@@ -91,26 +91,45 @@ TEST_F(SettingAside, WhatThePrimaryNeverHeardGoesToItsSuccessor) {
   EXPECT_THAT(Listed(b()), ElementsAre("two", "three"));
 }
 
-TEST_F(SettingAside, AParkedMessageCountsOnceItsOwnerIsReplaced) {
+TEST_F(SettingAside, AParkedMessageCountsOnceItsLibraryHasGone) {
   Application& owner = StartOwner();
   Ask(owner, {.added = {Named("held")}, .are_parked = true});
   Run();
   EXPECT_THAT(Listed(a()), IsEmpty());
   EXPECT_EQ(a().server.Describe().front().set_aside, 0U);
   Kill(owner);
-  StartOwner();
   EXPECT_THAT(Listed(a()), ElementsAre("held"));
 }
 
-TEST_F(SettingAside, AMessageThatIsLargerThanAllTheRoomIsNotParkedAndTheOthersAre) {
+TEST_F(SettingAside, AParkedMessageTakesNoReceiveMemoryAndNoRoomOfTheOthers) {
   Application& owner = StartOwner();
   a().config.receive_memory = 8 * kKiB;
-  const uint64_t number = Ask(owner, {{{.name = "large", .payload = Bytes(9 * kKiB)}, Named("small")}, true});
+  const size_t before = a().replica->associations.inbound_bytes();
+  const uint64_t number = Ask(owner, {{{.name = "large", .payload = Bytes(9 * kKiB)}}, true});
   Run();
-  EXPECT_EQ(owner.core.SetAsideOutcome(number), client::Status::kQueueFull);
+  EXPECT_EQ(owner.core.SetAsideOutcome(number), client::Status::kOk);
+  EXPECT_EQ(a().replica->associations.inbound_bytes(), before);
+  Ask(owner, {{Named("small")}});
+  Run();
   Kill(owner);
-  StartOwner();
-  EXPECT_THAT(Listed(a()), ElementsAre("small"));
+  EXPECT_THAT(Listed(a()), ElementsAre(::testing::SizeIs(9 * kKiB), "small"));
+}
+
+TEST_F(SettingAside, ALibraryParksNoMoreThanItCouldHaveHeld) {
+  Application& owner = StartOwner();
+  a().config.receive_memory = a().config.send_memory = kMiB;
+  uint64_t number = 0;
+  for (size_t parked = 0; parked < 70; ++parked, Run())
+    number = Ask(owner, {{{.name = std::to_string(parked), .payload = Bytes(kMiB)}}, true});
+  EXPECT_EQ(owner.core.SetAsideOutcome(number), client::Status::kQueueFull);
+}
+
+TEST_F(SettingAside, WhatALivingWorkerHasParkedIsNeitherListedNorFed) {
+  Application& worker = StartOwner({.worker = true});
+  Ask(worker, {.added = {Named("held")}, .are_parked = true});
+  Run();
+  EXPECT_THAT(Listed(a()), IsEmpty());
+  EXPECT_THAT(a().server.AsideOf("app")->FeedBack("held"), ::testing::Optional(::testing::HasSubstr("living")));
 }
 
 TEST_F(SettingAside, AnInstanceIsToldWhenThereIsNoRoom) {

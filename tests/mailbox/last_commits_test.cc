@@ -172,7 +172,7 @@ TEST_P(PausedOwner, KeepsWhatMayBeTheLastCopyAndIsToldThatNoGatewayHasItsCommit)
   ColdStart();
   first.silent = false;
   Run(100ms);
-  EXPECT_THAT(first.Receive(), ElementsAre("up 1", GetParam() ? "one (seen?)" : "one"));
+  EXPECT_THAT(first.Receive(), ElementsAre(GetParam() ? "up 1 (seen?)" : "up 1", GetParam() ? "one (seen?)" : "one"));
   const client::Result commit = first.core.Commit({}, AsBytes("has one"));
   ASSERT_TRUE(commit);
   EXPECT_EQ(first.core.Acceptance(commit.ticket), Status::kStateLost);
@@ -213,7 +213,7 @@ TEST_F(OwnerOfASpooledCopy, LeavesItsUnreadMessagesToTheTwinThatReadsTheSpool) {
   Application& second = StartOwner({.auto_commit = false});
   first.silent = false;
   Run(100ms);
-  EXPECT_THAT(first.Drain(), ElementsAre("up 1", "lost", "down 1 inbound?"));
+  EXPECT_THAT(first.Drain(), ElementsAre("up 1 (seen?)", "lost", "down 1 inbound?"));
   OfferSpool();
   second.Drain();
   EXPECT_THAT(Read(second), ElementsAre("up 1", "one"));

@@ -147,6 +147,59 @@ TEST_F(HeldForTheSeal, IsWithdrawnOnceTheApplicationOrTheSpoolHasIt) {
   EXPECT_THAT(SetAside(), IsEmpty());
 }
 
+class HeldOverAnotherLoss : public HeldForTheSeal {
+ protected:
+  void EndTheSecondLineage() {
+    const Bytes second = b().replica->log;
+    BeginThird();
+    b().more_to_come = true;
+    Run(1500ms);
+    application->Drain();
+    b().spooled_index = 10;
+    Together([&] {
+      b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+      b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
+    });
+    ASSERT_THAT(application->Drain(), Contains(HasSubstr("accepted")));
+    Run(2s);
+  }
+  std::vector<uint64_t> ItemsInSpoolsOfLists() {
+    std::vector<uint64_t> counts;
+    for (const spool::Status& each : b().spools()) {
+      if (each.application == "app/aside") counts.push_back(each.unreleased.sends);
+    }
+    return counts;
+  }
+};
+
+TEST_F(HeldOverAnotherLoss, LeavesNoSpoolOfTheList) {
+  EndTheSecondLineage();
+  EXPECT_THAT(ItemsInSpoolsOfLists(), IsEmpty());
+}
+
+TEST_F(HeldOverAnotherLoss, LeavesWhatElseWasSetAside) {
+  const AsideItem other{.name = "other", .payload = Bytes(1)};
+  ASSERT_TRUE(b().server.SetAside("app", {&other, 1}));
+  EndTheSecondLineage();
+  EXPECT_THAT(ItemsInSpoolsOfLists(), ElementsAre(1));
+}
+
+TEST_F(Spools, EveryHeldNoticeOutlastsTheApplicationHoweverManyThereAre) {
+  constexpr size_t kSends = AsideQueue::kMostItems + 5000;
+  const AssociationId roomy = a().replica->Open("app", 64 * kMiB);
+  Run();
+  application->Drain();
+  for (size_t count = 1; count < kSends; ++count) ASSERT_EQ(application->Send(roomy, "send"), Status::kOk);
+  b().more_to_come = true;
+  application->silent = true;
+  ColdStart();
+  Run(1s);
+  application->silent = false;
+  Run(1500ms);
+  Succeed();
+  EXPECT_EQ(b().server.AsideOf("app")->size(), kSends);
+}
+
 TEST_F(HeldForTheSeal, IsNotDecidedAgainAfterAPauseThatNoReaderWouldNotice) {
   Reboot(0);
   Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/false); });

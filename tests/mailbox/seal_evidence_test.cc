@@ -285,5 +285,38 @@ TEST_F(SealsEvidence, EmptyCopyOfARemovedSpoolStillSupersedesTheOlderOnes) {
   EXPECT_EQ(CountFiles(), 0U);
 }
 
+// So the removal of the later copy destroys no message but those that the operator has meant.
+TEST_F(SealsEvidence, OlderCopyHasNothingThatTheLaterLacksButWhatWasCommitted) {
+  const auto messages_of = [&](const Bytes& log, uint64_t index) {
+    b().spooled_index = index;
+    b().folder.files.clear();
+    b().Spool(now, kFirst, {1}, log, /*exact=*/false);
+    const SpoolId spool = spool::IdOfFile(b().folder.files.begin()->first).value();
+    Lines texts;
+    for (const auto& [number, entry] : spool::ReadIndex(b().folder, spool).blocks) {
+      const SpoolBlock block = spool::ReadBlock(b().folder, spool, entry.offset).value();
+      for (const SpooledMessage& each : block.messages) texts.push_back(Text(each.message.payload.Flat().view()));
+    }
+    return texts;
+  };
+  const Lines committed = {"one"};
+  Lines removed_or_committed = messages_of(Strand({"three"}), 30);
+  removed_or_committed.insert(removed_or_committed.end(), committed.begin(), committed.end());
+  for (const auto& [older, index] : {std::pair(stale, 10), {latest, 20}})
+    EXPECT_THAT(messages_of(older, index),
+                ::testing::AllOf(::testing::Not(IsEmpty()), ::testing::IsSubsetOf(removed_or_committed)));
+}
+
+TEST_F(SealsEvidence, EmptyCopyOfARemovedSpoolTakesNoLaterOne) {
+  b().roll = Roll();
+  SpoolHere(stale, 10);
+  auto [id, file] = spool::EmptyCopyOf(spool::ReadIndex(b().folder, SpoolOf("app")));
+  b().folder.files = {{spool::FileName(id), std::move(file)}};
+  Run(2s);
+  ReturnWith(latest, 20);
+  application->Receive();
+  EXPECT_THAT(Read(), Contains("two"));
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

@@ -122,7 +122,7 @@ TEST_F(SpoolReleases, DeposedOwnerLearnsFromTheNextPrimaryThatItHolds) {
   Run(600ms);
   EXPECT_EQ(paused->core.SpoolRelease(), Status::kOk);
   application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three", "unknown accepted"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three")) << "the other has had its send back";
 }
 
 TEST_F(SpoolReleases, LaterOneFailsAtADepositionThoughAnEarlierOneHolds) {

@@ -70,7 +70,7 @@ std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_
   if (!trailer || offset < trailer->begin || offset >= trailer->begin + trailer->parity.size()) return std::nullopt;
   Bytes frames = ReadLegible(folder, name, trailer->begin, trailer->parity.size()).bytes;
   frames.resize(trailer->parity.size());
-  if (!trailer->parity.Mend(frames).mended_block) return std::nullopt;
+  if (!trailer->parity.Mend(frames).is_whole) return std::nullopt;  // An unreadable block of zeros needs no mending.
   frames.erase(frames.begin(), frames.begin() + static_cast<ptrdiff_t>(offset - trailer->begin));
   return frames;
 }

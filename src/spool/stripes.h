@@ -20,7 +20,7 @@ void EndStripe(Bytes& frames, uint64_t offset, uint64_t secret);
 
 size_t SizeOfStripe(size_t size_of_frames);
 
-// The frames from `offset` to the end of their stripe, if a block of that is bad and its parity restores it.
+// The frames from `offset` to the end of their stripe, if its parity shows them to be whole or restores them.
 std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret);
 
 // Where the stripe ends, if its frames end at `offset` and its parity can be read.

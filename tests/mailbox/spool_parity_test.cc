@@ -7,8 +7,8 @@ namespace {
 
 class BadBlockInASpool : public Spools {
  protected:
-  void SpoolMessages(size_t count, size_t size) {
-    const Bytes wal = Strand(Lines(messages_ = count, std::string(size, 'x')));
+  void SpoolMessages(size_t count, size_t size, char fill = 'x') {
+    const Bytes wal = Strand(Lines(messages_ = count, std::string(size, fill)));
     Lose();
     SpoolOnPrimary(wal, /*exact=*/true);
     sound_ = b().folder;
@@ -41,6 +41,13 @@ TEST_F(BadBlockInASpool, AnywhereCostsNothing) {
     failing.unreadable_byte = offset;
     ASSERT_TRUE(GivesAll(failing)) << offset;
   }
+}
+
+TEST_F(BadBlockInASpool, ThatHadOnlyZerosCostsNothing) {
+  SpoolMessages(3, 4 * kDiskBlockSize, '\0');
+  sim::SpoolFolder failing = sound_;
+  failing.unreadable_byte = 2 * kDiskBlockSize;
+  EXPECT_TRUE(GivesAll(failing));
 }
 
 // The file alone says whose it is.

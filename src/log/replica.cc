@@ -28,7 +28,8 @@ void Replica::ExpectNext(ByteView facts) const {
 
 size_t Replica::standing_bytes() const {
   size_t bytes = mailboxes.table_bytes();
-  for (const auto& [name, mailbox] : mailboxes.mailboxes()) bytes += mailbox.checkpoints().bytes();
+  for (const auto& [name, mailbox] : mailboxes.mailboxes())
+    bytes += mailbox.checkpoints().bytes() + mailbox.parked_bytes();
   return bytes;
 }
 

@@ -10,6 +10,6 @@ Found by the outside test of disks (disks-4). Status: mended.
 
 That left the repeat if the arbiter had lost the record too. So a filling WAL now also says where its own machine took the log over (`WentOnFrom`), and its spool passes that on. The successor's stamp of what was revealed would not do, since it lags.
 
-**Cost.** 17 bytes in each batch, while output relies on a filling WAL.
+**Cost.** 17 bytes in each batch of a filling WAL. To write them only while output relies on it was not enough: a successor that has revealed nothing still leaves a copy of a later epoch.
 
 **Tests.** `CommitInTheFirstOfTwoFillingWals.*`.

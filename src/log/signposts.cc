@@ -93,7 +93,6 @@ void Signposts::NameOthersInTurn(size_t offset) {
 // The store still has every commit that no disk has, so the first call finds all that the mate's disk lacks.
 void Signposts::NameCommitsThrough(uint64_t index) {
   const uint64_t named = std::exchange(commits_named_through_, index);
-  AppendRecord(named_commits_, WentOnFrom{replica_.went_on_from});
   for (const auto& [application, mailbox] : replica_.mailboxes.mailboxes()) {
     CommitsNamed signpost{application};
     for (const mailbox::Store::Consumed& commit : replica_.mailboxes.consumed()) {
@@ -102,6 +101,10 @@ void Signposts::NameCommitsThrough(uint64_t index) {
     }
     if (!signpost.consumed.empty()) AppendRecord(named_commits_, signpost);
   }
+}
+
+void Signposts::SayWhereItWentOn() {
+  if (replica_.went_on_from != LogStamp{}) AppendRecord(named_commits_, WentOnFrom{replica_.went_on_from});
 }
 
 ByteView Signposts::OfBatch(size_t offset, size_t facts) {

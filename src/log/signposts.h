@@ -33,7 +33,7 @@ struct CommitsNamed {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.consumed); }
 };
 
-// It goes with those. Only node::Recovery reads it.
+// In each batch of a WAL that is filling, once its machine has been primary. Only node::Recovery reads it.
 struct WentOnFrom {
   static constexpr uint8_t kType = 4;
   LogStamp end;  // as in spool::Head
@@ -56,6 +56,7 @@ class Signposts {
   void Add(ByteView names) { Append(new_names_, names); }
   // For the next batch, which ends at that index of the log.
   void NameCommitsThrough(uint64_t index);
+  void SayWhereItWentOn();  // likewise
   // For the batch that begins at `offset`, and has so many bytes of facts. They are valid until the next call.
   ByteView OfBatch(size_t offset, size_t facts);
 

@@ -246,6 +246,7 @@ void Wal::RemoveReplacedSegments() {
 }
 
 void Wal::Write(const replication::Batch& batch) {
+  if (phase_ == Phase::kFilling) signposts_.SayWhereItWentOn();
   if (relied_on_ && phase_ == Phase::kFilling) signposts_.NameCommitsThrough(batch.through.value);
   // A reader that has lost the header could not tell the end of the segment before from a loss in this one.
   const Position acknowledged = follower_->feed().acknowledged();

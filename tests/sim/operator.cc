@@ -17,7 +17,17 @@ void GiveUpAwaitedMachines(Site& site) {
   }
 }
 
+// As the runbook says, once every machine runs and the pair is protected.
+static void GiveUpUnknownSpare(Site& site) {
+  const Machine* const primary = site.primary();
+  if (primary == nullptr || !site.IsProtected()) return;
+  if (primary->gateway()->status().spools_wait_for != std::vector{kUnknownSpare.name}) return;
+  site.run.Trace("run", "the unknown spare is given up");
+  primary->gateway()->AskToGiveUp(kUnknownSpare.name);
+}
+
 void ExportLateSpools(Site& site) {
+  GiveUpUnknownSpare(site);
   Machine* const primary = site.primary();
   if (primary == nullptr || site.circumstances.is_proxied) return;
   SpoolFolder& folder = primary->disk.spools;

@@ -35,15 +35,21 @@ void AsideRequests::OnOutcome(const frame::SetAsideOutcome& outcome) {
   constexpr size_t kMostRemembered = 4096;
   if (outcome.number != answered_ + 1 || frames_.empty()) return;
   answered_ = outcome.number;
-  if (!outcome.has_all && !frames_.front().is_retention) last_refused_ = answered_;
-  if (!outcome.has_all && frames_.front().is_retention) latest_without_room_.push_back(answered_);
-  if (latest_without_room_.size() > kMostRemembered) latest_without_room_.pop_front();
+  if (!outcome.has_all) {
+    if (without_room_.empty() || without_room_.back().second + 1 != answered_) without_room_.emplace_back(answered_, 0);
+    without_room_.back().second = answered_;
+  }
+  if (without_room_.size() > kMostRemembered) {  // To call one taken that was not would lose it.
+    without_room_[1].first = without_room_[0].first;
+    without_room_.pop_front();
+  }
   if (!frames_.front().is_retention) bytes_ -= frames_.front().bytes.size();
   frames_.pop_front();
 }
 
 Status AsideRequests::StatusOf(uint64_t number) const {
-  const bool is_full = number <= last_refused_ || std::ranges::binary_search(latest_without_room_, number);
+  const auto run = std::ranges::lower_bound(without_room_, number, {}, &std::pair<uint64_t, uint64_t>::second);
+  const bool is_full = run != without_room_.end() && run->first <= number;
   return number > answered_ ? Status::kTimedOut : is_full ? Status::kQueueFull : Status::kOk;
 }
 

@@ -30,9 +30,7 @@ class AsideRequests {
   std::deque<Frame> frames_;  // of the latest numbers
   size_t bytes_ = 0;
   uint64_t answered_ = 0;
-  uint64_t last_refused_ = 0;
-  // The pair has taken these reads, and has no room for more. That refuses no other request.
-  std::deque<uint64_t> latest_without_room_;
+  std::deque<std::pair<uint64_t, uint64_t>> without_room_;  // the first and the last number of each run, ascending
   std::map<const Link*, Written> written_;
 };
 

@@ -87,15 +87,19 @@ bool AsideQueue::IsNamesake(const AsideItem& item) const {
   return known && !known->is_copy() && known->payload != item.payload;
 }
 
+std::string AsideQueue::NameFor(const AsideItem& item, InstanceId parked_by) const {
+  if (parked_by != InstanceId{} || !IsNamesake(item)) return item.name;
+  return fmt::format("{:.100}+{:016x}", item.name, DigestOfSend({}, {}, 0, item.payload).value);
+}
+
 // The cursor passes each at once, so that any one can be removed by itself.
 bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by) {
-  for (const AsideItem& item : items) {
-    if (IsNamesake(item) && parked_by == InstanceId{}) {
-      AsideItem renamed = item;
-      renamed.name = fmt::format("{:.100}+{:016x}", item.name, DigestOfSend({}, {}, 0, item.payload).value);
-      if (!Add({&renamed, 1}, most_bytes)) return false;
-      continue;
-    }
+  const Room room = RoomLeft(most_bytes);
+  const bool has_room = parked_by != InstanceId{} ? HasRoomToPark(most_bytes) : room.items > 0 && room.bytes > 0;
+  const auto is_there = [&](const AsideItem& item) { return places_.contains(DigestOfName(NameFor(item, parked_by))); };
+  if (!has_room && !std::ranges::all_of(items, is_there)) return false;
+  for (AsideItem item : items) {
+    item.name = NameFor(item, parked_by);
     const uint64_t digest = DigestOfName(item.name);
     const Mailbox* const mailbox = service_.store.Find(mailbox_);
     if (const auto place = places_.find(digest); place != places_.end()) {
@@ -107,8 +111,6 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
       };
       if (is_settled && !says_more()) continue;
       Remove({&item.name, 1}, *PermitRemoval(proof::SuccessorInTurn{.is_taken = true}));
-    } else if (parked_by != InstanceId{} ? !HasRoomToPark(most_bytes) : !RoomLeft(most_bytes).Take(item)) {
-      return false;
     }
     if (!mailbox) service_.recorder.Record(Regrouped{mailbox_});  // It makes the mailbox, with no owner.
     Bytes encoded;

@@ -44,7 +44,8 @@ class AsideQueue {
   AsideQueue(const Service& service, std::string application);
 
   // One that is there changes nothing, unless that is parked. Another payload under a known name gets a longer name.
-  // Returns false if there is no room for all. With `parked_by`, `most_bytes` is in units of their payloads' charge.
+  // It takes all or none, since a request that is refused comes again: all, unless it is full already.
+  // With `parked_by`, `most_bytes` is in units of their payloads' charge.
   bool Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by = {});
   void Remove(std::span<const std::string> names, Permit permit);
   // Has the spools of `change.parked_in` leave out its items, unless one of them has not been added here.
@@ -74,6 +75,7 @@ class AsideQueue {
 
   std::optional<AsideItem> ItemAt(DeliveryNumber number) const;
   bool IsNamesake(const AsideItem& item) const;
+  std::string NameFor(const AsideItem& item, InstanceId parked_by) const;
   void Enter(DeliveryNumber number, const sctp::Send& send);
   void Commit(const std::string& mailbox, DeliveryNumber through, Selection selection);
   std::optional<AssociationId> AssociationFor(const AsideItem& item, AssociationId successor) const;

@@ -132,6 +132,18 @@ TEST_F(SettingAside, WhatALivingWorkerHasParkedIsNeitherListedNorFed) {
   EXPECT_THAT(a().server.AsideOf("app")->FeedBack("held"), ::testing::Optional(::testing::HasSubstr("living")));
 }
 
+// Its sender repeats a request that is refused, and the operator may have fed a part of it by then.
+TEST_F(SettingAside, ARequestIsTakenWholeOrNotAtAllAndItsSenderIsToldWhich) {
+  Application& owner = StartOwner();
+  a().config.receive_memory = 8 * kKiB;
+  const uint64_t taken = Ask(owner, {{{.name = "large", .payload = Bytes(2 * kKiB)}, Named("two")}});
+  const uint64_t refused = Ask(owner, {{Named("three")}});
+  Run();
+  EXPECT_EQ(owner.core.SetAsideOutcome(taken), client::Status::kOk);
+  EXPECT_EQ(owner.core.SetAsideOutcome(refused), client::Status::kQueueFull);
+  EXPECT_THAT(Listed(a()), ElementsAre(::testing::SizeIs(2 * kKiB), "two"));
+}
+
 TEST_F(SettingAside, AnInstanceIsToldWhenThereIsNoRoom) {
   Application& owner = StartOwner();
   a().config.receive_memory = 8;

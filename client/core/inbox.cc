@@ -151,11 +151,13 @@ void Inbox::NoteSpoolWaits(const std::string& reason) {
 
 void Inbox::NoteAccepted(Ticket ticket) {
   settled_ = std::max(settled_, ticket);
+  late_.OnKept(ticket);
   to_report_ = std::max(to_report_, ticket);
   if (tally_) tally_->Settle(ticket, /*accepted=*/true, std::bind_front(&Inbox::NoteCommitted, this));
 }
 
 void Inbox::NoteWrittenOff(Ticket ticket) {
+  late_.OnKept(ticket);
   if (tally_) tally_->Settle(ticket, /*accepted=*/false, std::bind_front(&Inbox::NoteCommitted, this));
   to_report_ = std::max(to_report_, ticket);
   NoteGap(ticket, Status::kStateLost);
@@ -209,7 +211,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
   }
   const Place taken_before = taken_;
   const auto return_sends = [&] {
-    for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
+    for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back(std::move(returned_.front()));
     report_acceptance();
   };
   return_sends();
@@ -245,7 +247,12 @@ Event Inbox::TakeInDoubt() {
   in_doubt_.pop_front();
   const auto returns = std::ranges::find(returns_, lineage, &Returns::lineage);
   if (returns != returns_.end()) returns->sends_taken.push_back({send.name});
-  return {std::move(send), /*maybe_seen=*/true};
+  Event event{std::move(send), /*maybe_seen=*/true};
+  if (owner_ && commits_by_itself_) {
+    event.sequence = ++highest_sequence_;
+    late_.OnTaken(lineage, event);
+  }
+  return event;
 }
 
 bool Inbox::IsReturnDue() const {
@@ -270,6 +277,7 @@ std::vector<uint8_t> Inbox::TakeRoom() {
 
 void Inbox::NoteTaken(const Entry& entry) {
   taken_ = entry.place;
+  highest_sequence_ = std::max(highest_sequence_, entry.event.sequence);
   if (const auto* const failed = entry.event.As<SendFailed>(); failed != nullptr && entry.is_return) {
     const auto is_its = [&](const Returns& returns) { return entry.place <= returns.last; };
     std::ranges::find_if(returns_, is_its)->sends_taken.push_back({failed->name});
@@ -287,6 +295,7 @@ void Inbox::NoteTaken(const Entry& entry) {
   } else if (entry.event.As<Lost>()) {
     owner_ = false;
     --losses_waiting_;
+    std::ranges::move(late_.TakeBack(), std::back_inserter(returned_));
     if (tally_) at_lost_ = {tally_->LastCheckpoints(), tally_->HeldNotices()};
     for (const Uncommitted& each : uncommitted_) {
       if (each.name == MessageName{}) at_lost_.uncommitted_notices.push_back(each.last_tsn);
@@ -320,10 +329,11 @@ void Inbox::Depose() {
   Push({Deposed{}});
   entries_.back().own = true;
   last_deposed_ = pushed_;
+  for (Event& notice : late_.TakeBack()) ReturnAfterDeposition(std::move(notice));
 }
 
-void Inbox::ReturnAfterDeposition(SendFailed send) {
-  Push({std::move(send)});
+void Inbox::ReturnAfterDeposition(Event notice) {
+  Push(std::move(notice));
   entries_.back().own = true;
 }
 

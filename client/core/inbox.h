@@ -7,6 +7,7 @@
 
 #include "base/strong.h"
 #include "core/fifo.h"
+#include "core/late_notices.h"
 #include "core/name_set.h"
 #include "core/tally.h"
 
@@ -32,7 +33,8 @@ class Inbox {
   };
   using Condition = absl::FunctionRef<bool(const Entry&)>;
 
-  Inbox(bool report_acceptance, bool per_association) : report_acceptance_(report_acceptance) {
+  Inbox(bool report_acceptance, bool per_association, bool auto_commit)
+      : report_acceptance_(report_acceptance), commits_by_itself_(per_association || !auto_commit) {
     if (per_association) tally_.emplace();
   }
 
@@ -58,10 +60,11 @@ class Inbox {
   void PushOwn(Event event, uint64_t number = 0);
   // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next
   // Resumed may have been pushed already: the new ownership could not commit it.
-  void ReturnAfterLoss(SendFailed send) { returned_.push_back(std::move(send)); }
+  void ReturnAfterLoss(SendFailed send) { returned_.push_back({std::move(send)}); }
   // It follows Deposed, and outlasts the next deposition.
-  void ReturnAfterDeposition(SendFailed send);
-  // These have no place, need no commit and jump the queue. The first comes only behind the last Lost or Deposed.
+  void ReturnAfterDeposition(Event notice);
+  // These have no place and jump the queue. The first comes only behind the last Lost or Deposed, and needs a commit if
+  // it is among the LateNotices. The others need none.
   void ReturnInDoubt(const Lineage& lineage, Entry notice) { in_doubt_.emplace_back(lineage, std::move(notice)); }
   const std::deque<std::pair<Lineage, Entry>>& in_doubt() const { return in_doubt_; }
   std::deque<std::pair<Lineage, Entry>> TakeBackInDoubt() { return std::exchange(in_doubt_, {}); }
@@ -102,6 +105,7 @@ class Inbox {
   // Whether some of the library's own notices of that lineage wait, and the sends that the application is done with.
   bool HasOwnWaitingOf(const Lineage& lineage) const;
   std::vector<mailbox::SpoolDigest> SendsReturnedOf(const Lineage& lineage) const;
+  LateNotices& late() { return late_; }
   AtLost TakeAtLost() { return std::exchange(at_lost_, {}); }  // of the last. A batch has at most one Lost.
   Tally* tally() { return tally_ ? &*tally_ : nullptr; }       // only if each association is committed by itself
   Status Acceptance(Ticket ticket) const;                      // kTimedOut while it is open
@@ -148,8 +152,11 @@ class Inbox {
   void NoteTaken(const Entry& entry);
 
   bool report_acceptance_;
+  bool commits_by_itself_;  // the application
   Fifo<Entry> entries_;
-  std::deque<SendFailed> returned_;
+  std::deque<Event> returned_;
+  LateNotices late_;
+  uint64_t highest_sequence_ = 0;  // that has been taken, in any lineage
   std::deque<std::pair<Lineage, Entry>> in_doubt_;
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;

@@ -47,7 +47,7 @@ class LastCopies {
   }
   bool empty() const { return batches_.empty() && spools_.empty(); }  // apart from those in the inbox
   std::deque<Spool>& spools() { return spools_; }
-  // It holds all that has left its place, and that the application has neither taken nor released.
+  // It holds all that has left its place, and that the application is not done with.
   size_t held() const;
   // Each of those keeps its index for as long as this stays the same.
   std::pair<uint64_t, size_t> arrangement() const { return {moves_, held()}; }

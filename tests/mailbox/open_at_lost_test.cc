@@ -142,9 +142,60 @@ TEST_F(HeldForTheSeal, IsSetAsideIfTheApplicationDies) {
 TEST_F(HeldForTheSeal, IsWithdrawnOnceTheApplicationOrTheSpoolHasIt) {
   Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/false); });
   EXPECT_THAT(application->Drain(), Contains(HasSubstr("accepted")));
+  ASSERT_EQ(application->Commit({}, "has it"), Status::kOk);
   Run();
   Succeed();
   EXPECT_THAT(SetAside(), IsEmpty());
+}
+
+// It comes after Resumed.
+class LateNotice : public HeldForTheSeal {
+ protected:
+  LateNotice() {
+    Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/false); });
+    for (const client::Event& event : application->Take()) {
+      if (event.As<client::SendFailed>()) sequence = event.sequence;
+    }
+  }
+  Lines AfterADeposition() {
+    application->silent = true;
+    StartOwner({.auto_commit = false});
+    application->silent = false;
+    Run(300ms);
+    return application->Drain();
+  }
+
+  uint64_t sequence = 0;
+};
+
+TEST_F(LateNotice, ComesAgainIfItsOwnerIsDeposedBeforeACommit) {
+  EXPECT_NE(sequence, 0U);
+  EXPECT_THAT(AfterADeposition(), ElementsAre("deposed", "unknown accepted (seen?)"));
+}
+
+TEST_F(LateNotice, ComesAgainIfThatCommitIsCutOff) {
+  ASSERT_EQ(application->Commit({}, "has it"), Status::kOk);
+  application->Disconnect(now, machines);
+  application->core.OnClosed(now, 1);
+  EXPECT_THAT(AfterADeposition(), ElementsAre("deposed", "unknown accepted (seen?)"));
+}
+
+TEST_F(LateNotice, NeverComesAgainOnceACommitIsAccepted) {
+  ASSERT_EQ(application->Commit({}, "has it"), Status::kOk);
+  Run();
+  EXPECT_THAT(AfterADeposition(), ElementsAre("deposed"));
+}
+
+TEST_F(LateNotice, ComesAgainBehindALost) {
+  BeginThird();
+  Run(1500ms);
+  EXPECT_THAT(application->Drain(), Contains("unknown accepted (seen?)").Times(1));
+}
+
+TEST_F(LateNotice, IsSetAsideIfTheApplicationDiesBeforeACommit) {
+  Run();
+  Succeed();
+  EXPECT_THAT(SetAside(), ElementsAre("accepted for port 2905"));
 }
 
 class HeldOverAnotherLoss : public HeldForTheSeal {

@@ -32,6 +32,7 @@ class EventRules {
         return OnResumed(event);
       case HITLESS_LOST:
         generation_ = 0;
+        has_had_lost_ = true;
         [[fallthrough]];
       case HITLESS_DEPOSED:
         is_owner_ = false;
@@ -91,6 +92,10 @@ class EventRules {
     if (event.sequence == 0) return;  // The library has made it.
     Require(event.sequence > std::exchange(association.sequence, event.sequence), kSequenceGoesBack, id);
     Require(is_owner_, kEventWhileNotOwner, id);
+    const bool is_late =
+        event.type == HITLESS_SEND_FAILED && association.state == Association::kUnknown && has_had_lost_;
+    if (is_late && (event.flags & HITLESS_MAYBE_SEEN) != 0)
+      return;  // It may be of an ended lineage, and so of no share.
     Require(workers_ == 0 || id % workers_ == seat_, kEventOfAnotherShare, id);
   }
 
@@ -98,6 +103,7 @@ class EventRules {
   std::map<uint64_t, Association> associations_;
   std::set<uint64_t> full_;
   bool is_owner_ = false;
+  bool has_had_lost_ = false;
   uint64_t generation_ = 0, workers_ = 0, seat_ = 0, ticket_ = 0;
   uint64_t busy_at_ = Now();
 };

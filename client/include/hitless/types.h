@@ -328,7 +328,8 @@ struct Deposed {};
 // A worker that is between two generations gets it after its Deposed, and then nothing more.
 // Relayed sends, and those from before a Deposed, come with the spool. If that lacks one, it comes when that is clear.
 // So does any other while the spool waits for a machine. Its Down then says that sends may be missing,
-// unless you had received that before.
+// unless you had received that before. If such a late notice has a `sequence`, your next commit consumes it. Until that
+// is accepted, it comes again behind a Deposed or a Lost.
 // With twins or workers only an accepted commit is sure: another instance may have taken over unheard of, and have the
 // same.
 struct Lost {};

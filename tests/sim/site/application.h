@@ -64,6 +64,8 @@ class Application final : public Program, private Random {
   void ReadSpool();
   void ReleaseSpool();
   void AwaitRelease();
+  void KeepLateNotices();
+  void NoteCommit(client::Ticket ticket);
   void DropOwnersState();
   std::optional<client::Association> AnyAssociation();
   void EndBatch();
@@ -93,6 +95,7 @@ class Application final : public Program, private Random {
   mailbox::Share share_;
   std::map<client::Association, uint16_t> streams_;  // of those that are up
   std::vector<client::Event> consumed_;              // since the last commit
+  std::deque<std::pair<client::Ticket, client::Event>> late_;  // each with the commit that consumes it, if any
   std::vector<client::Association> to_write_;
   std::deque<Unaccepted> unaccepted_;
   std::vector<client::Event> last_words_;  // of a worker's associations that have ended

@@ -19,6 +19,7 @@ void Application::ConsumeLastWords() {
   }
   const client::Result result = core_.CommitProgress(progress, {}, std::nullopt);
   if (!result) return;
+  NoteCommit(result.ticket);
   for (const client::Event& event : std::exchange(last_words_, {})) {
     if (const auto letter = LetterIn(event)) unaccepted_last_words_.emplace_back(result.ticket, *letter);
   }

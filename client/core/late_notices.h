@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "base/names.h"
+#include "hitless/types.h"
+
+namespace hitless::client {
+
+// The failure notices of ended lineages that the application has taken amid an ownership in which it commits by itself.
+//
+// It discards its uncommitted work at Deposed and at Lost, so it is done with such a notice only once a commit has
+// consumed that. No mailbox has them, so its next commit consumes them all, whatever its progress names.
+class LateNotices {
+ public:
+  struct Notice {
+    Lineage lineage;
+    Event event;
+    Ticket commit = 0;  // that consumes it
+  };
+
+  void OnTaken(const Lineage& lineage, Event event) {
+    associations_.insert(event.association());
+    notices_.push_back({lineage, std::move(event)});
+  }
+  void OnCommit(Ticket ticket) {
+    for (auto each = notices_.rbegin(); each != notices_.rend() && each->commit == 0; ++each) each->commit = ticket;
+  }
+  // The application keeps the commits up to that one.
+  void OnKept(Ticket ticket) {
+    while (!notices_.empty() && notices_.front().commit != 0 && notices_.front().commit <= ticket) notices_.pop_front();
+  }
+  // When the ownership ends. They must come again, and then need no commit.
+  std::vector<Event> TakeBack() {
+    std::vector<Event> events;
+    for (Notice& notice : std::exchange(notices_, {}))
+      events.push_back({std::move(notice.event.what), /*maybe_seen=*/true});
+    associations_.clear();
+    return events;
+  }
+
+  const std::deque<Notice>& all() const { return notices_; }
+  // Whether this ownership has had one of that association, which no gateway knows.
+  bool Concern(Association association) const { return associations_.contains(association); }
+  bool concern_any() const { return !associations_.empty(); }
+
+ private:
+  std::deque<Notice> notices_;
+  absl::flat_hash_set<Association> associations_;
+};
+
+}  // namespace hitless::client

@@ -147,6 +147,7 @@ TEST_F(SettingAside, ARequestIsTakenWholeOrNotAtAllAndItsSenderIsToldWhich) {
 TEST_F(SettingAside, AnInstanceIsToldWhenThereIsNoRoom) {
   Application& owner = StartOwner();
   a().config.receive_memory = 8;
+  Ask(owner, {{Named("one")}});
   const uint64_t number = Ask(owner, {{Named("one"), Named("two")}});
   Run();
   EXPECT_EQ(owner.core.SetAsideOutcome(number), client::Status::kQueueFull);

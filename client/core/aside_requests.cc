@@ -49,7 +49,7 @@ void AsideRequests::OnOutcome(const frame::SetAsideOutcome& outcome) {
 
 Status AsideRequests::StatusOf(uint64_t number) const {
   const auto run = std::ranges::lower_bound(without_room_, number, {}, &std::pair<uint64_t, uint64_t>::second);
-  const bool is_full = run != without_room_.end() && run->first <= number;
+  const bool is_full = number == 0 || (run != without_room_.end() && run->first <= number);
   return number > answered_ ? Status::kTimedOut : is_full ? Status::kQueueFull : Status::kOk;
 }
 

@@ -110,7 +110,6 @@ def test_deaf_standby_takes_no_role_just_after_the_only_handshake(seed):
 OUTSIDE_SCRIPTS = [
     known("exec-stp-false-contract", "stp_sets_forwarded_data_aside", shows="THE BUG SHOWS"),
     known("exec-erlang-never-rests", "erlang_never_rests", shows="THE BUG SHOWS"),
-    known("last-copies-die-with-the-process", "parked_copies_stay", shows="BUG"),
     known("probation-leaves-a-hole", "sacked_messages_wait_behind_a_hole", shows="in_sacked_lost", by_chance=True),
     mended("busy_machine_never_hands_in"),
     mended("certificate_takes_pool"),
@@ -162,6 +161,7 @@ OUTSIDE_SCRIPTS = [
     mended("one_replay_stalls_all"),
     mended("open_requests_are_in_no_list"),
     mended("open_requests_in_a_spool"),
+    mended("parked_copies_stay"),
     mended("pool_hides_open_reads"),
     mended("pool_lists_wrong_address"),
     mended("pool_lists_wrong_address", "--neighbour"),

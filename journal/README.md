@@ -562,6 +562,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [former-arbiter-returns](bug-former-arbiter-returns.md): A standby that had agreed to a restoration took over in the former store.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
 - [fragments-split-with-a-given-up-machine](bug-fragments-split-with-a-given-up-machine.md): A message that was split with a given-up machine was lost.
+- [full-list-is-fed-twice](bug-full-list-is-fed-twice.md): Feeding a full list delivered some messages twice.
 - [full-room-passes-without-copies](bug-full-room-passes-without-copies.md): Messages passed without copies while the copies' room was full.
 - [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
 - [gap-that-another-copy-closes](bug-gap-that-another-copy-closes.md): A spool was called damaged after two WALs had been filling.
@@ -577,6 +578,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hung-packet-thread-is-borne-twice](bug-hung-packet-thread-is-borne-twice.md): A hung packet thread was waited for twice.
 - [hung-peer-is-replayed](bug-hung-peer-is-replayed.md): A backend that closes its checks could not drop a hung peer.
 - [idle-association-called-stalled](bug-idle-association-called-stalled.md): An association with an empty queue was called stalled.
+- [idle-claim-hides-failed-sends](bug-idle-claim-hides-failed-sends.md): A program that reads no spools never heard of its failed sends.
 - [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.
 - [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.
 - [ignored-reset-floods-the-log](bug-ignored-reset-floods-the-log.md): An ignored Reset made every commit of the proxy rewrite all the node's UEs.
@@ -589,6 +591,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [knock-hides-a-takeover](bug-knock-hides-a-takeover.md): A knock in an older arbiter kept the pair apart for good.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
+- [late-notice-is-discarded](bug-late-notice-is-discarded.md): A program that discards its work at `Deposed` lost failure notices.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
 - [later-copy-is-deleted-unread](bug-later-copy-is-deleted-unread.md): The only copy of a SACKed message was deleted as no longer needed.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
@@ -631,6 +634,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [one-trouble-hides-the-flaws](bug-one-trouble-hides-the-flaws.md): One trouble hid every flaw from `drain`.
 - [open-request-overtakes-data](bug-open-request-overtakes-data.md): A Disconnect-Peer or an ASP Inactive overtook earlier messages of its stream.
 - [options-that-left-a-read-unkept](bug-options-that-left-a-read-unkept.md): Two sets of options left a read with neither a receipt nor a list.
+- [owner-reads-on-after-a-reset](bug-owner-reads-on-after-a-reset.md): An owner or a worker read on beside its successor.
+- [parked-copies-lack-room](bug-parked-copies-lack-room.md): Last copies beyond the list's room died with the process.
+- [parked-copies-stay-in-a-spool](bug-parked-copies-stay-in-a-spool.md): Parked notices stayed in a spool as unsent.
 - [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
 - [pause-blamed-on-the-disk](bug-pause-blamed-on-the-disk.md): A node blamed its own pause on its disk, and erased its WAL.
 - [pause-spoils-round-trips](bug-pause-spoils-round-trips.md): A pause spoiled the peers' round trips, and a crash soon after took over 3 s.
@@ -752,6 +758,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spools-exported-newest-first](bug-spools-exported-newest-first.md): The spools of a damaged WAL were exported newest first, and with no sign of the loss.
 - [stale-associations-hold-a-radio-node](bug-stale-associations-hold-a-radio-node.md): A radio node that had failed over was held up by its former associations.
 - [stale-copy-is-exported](bug-stale-copy-is-exported.md): `spool export` gave committed messages.
+- [stale-spool-behind-a-lost-disk](bug-stale-spool-behind-a-lost-disk.md): After a restore of the arbiter, a stale spool was offered if a spare had lost its disk too.
 - [stale-spool-revives-entries](bug-stale-spool-revives-entries.md): A stale copy brought deleted entries back.
 - [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
@@ -788,6 +795,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [unanswered-reset-counts-for-ever](bug-unanswered-reset-counts-for-ever.md): One unanswered Reset spoiled a later succession.
 - [uncommitted-notice-is-lost](bug-uncommitted-notice-is-lost.md): A failure notice that was uncommitted at `Lost` never came again.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [unreadable-block-of-zeros](bug-unreadable-block-of-zeros.md): An unreadable block of zeros cost a spool its frame.
 - [unreadable-sector-spoils-its-neighbours](bug-unreadable-sector-spoils-its-neighbours.md): One unreadable sector cost far more than its block, in spite of the parity.
 - [unsigned-blocks](bug-unsigned-blocks.md): The primary applied its mate's blocks unsigned.
 - [untaken-answer-consumed](bug-untaken-answer-consumed.md): A commit consumed an `Answered` that the program had not taken.
@@ -805,5 +813,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [wal-notice-dies-with-its-lineage](bug-wal-notice-dies-with-its-lineage.md): An application that read late was not told of a resumed WAL.
 - [wal-tickets-run-out](bug-wal-tickets-run-out.md): The WAL confirmed nothing after its 16,777,216th segment.
 - [wide-excuses](bug-wide-excuses.md): The simulator excused more than it needed to.
+- [woken-twin-gets-committed-news](bug-woken-twin-gets-committed-news.md): A woken twin got an `Up` or a `Down` that the other had committed.
 - [worker-without-proof](bug-worker-without-proof.md): A worker without proof voided another's proof of an old WAL.
 - [wrong-payload-protocol-hides-ngap](bug-wrong-payload-protocol-hides-ngap.md): NGAP was not known by its port if its payload protocol was a wrong one.

@@ -337,10 +337,11 @@ Only to cut every message for the smallest MTU of all would avoid this, and a pa
 
 ## Every limit with its reason
 
-The manual sums these up for operators. [The challenge](limits-challenged.md) has the attempts to refute them.
+The manual sums these up for operators. It lists under "Trade-offs" those whose proof leans on a price that we will not pay. [The challenge](limits-challenged.md) has the attempts to refute them.
 
 | limit | reason |
 | --- | --- |
+| If both machines stand still together, peers with short timers give up. | Only those two can answer for the associations, and the peer's timers are not ours to set. |
 | A message is lost if every copy is destroyed, as when the standby fails, and then the primary with its disk. | To go on alone is to acknowledge what only one machine has. |
 | A spool can repeat what a machine that was given up or lost its disk, or an instance that is dead or silent, had committed. | The surviving copy is the same whether or not they had. An instance that is silent may have died before its commit. |
 | A lone primary's ended lineage can go on if the arbiter is put back under its old identity while the mate is away, or a machine is restored with its memory. | Nothing is left that knows of the end, but for the application. |

@@ -10,6 +10,6 @@ Found by the outside test of the changes to spools (spools-3). Status: partly me
 
 **What is left.** It still fails, since to fall back would send messages in clear.
 
-**Not reproduced.** `doctor` was said to report the rules as removed meanwhile. With IPv4 it did not, whichever of the command and the gateway was 3.0.0. A change for that was written and dropped.
+**`doctor`** reported the rules as removed between 2.0.1 and 3.0.0 (newcomer-8), because it counted them against those of its own version. 3.0.0 and 3.1.0 have the same number, so it did not show again. It now asks only whether there are any, and the gateway counts them (`HostChanges.InspectionTakesTheRulesOfAnotherVersion*`).
 
 **Tests.** `tests/outside/spools/mailbox_fails_mid_upgrade.py`, which needs a build of 3.0.0, and `OtherRelease.*`.

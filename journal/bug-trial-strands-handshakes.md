@@ -12,7 +12,11 @@
 | `ct state invalid notrack` | It does the same, but a test of the state turns tracking on for the whole host. |
 | The borrower drops INITs | Each handshake in a trial would wait RTO.Initial, on sites without a firewall too, and DATA would still be lost. |
 
-**What is left.** A firewall that admits a port only as `new` or `established` drops untracked packets too. Nothing in nftables can give a packet a connection. The lender could send a relayed INIT through its own loopback, which was not tried. `RulesTest.KnownBugFirewallThatAdmitsOnlyNew*` shows it.
+**A firewall that admits a port only as `new` or `established`** drops untracked packets too, and nothing in nftables can give a packet a connection. So before each INIT ACK over IP, the gateway sends its own host a stand-in for the INIT, through the loopback interface.
+Behind such a firewall and with a floating address, 260 of 300 associations came up before, and now 300 do, in three runs (`RulesTest.FirewallThatAdmitsOnlyNew*`). It costs one system call for each handshake.
+To do it only around a loan would need a signal from the core, and would miss an INIT that the standby has relayed just before its address moves.
+
+**What is left** behind that firewall: the borrower drops some packets in a trial, which the peers repeat. And a survivor drops the COOKIE ECHO of a handshake that its predecessor had answered, so that peer must dial again.
 
 **Cost.** One more chain on the way in, with a comparison for each service address.
 

@@ -93,10 +93,11 @@ class Examination {
     }
     if (!self().status.ok() || !interface.exists) return;  // A gateway sets up the rest when it starts.
     const bool expected = self().status->at("fence");
-    Expect("fence", expected && interface.fence, "attached to " + name, expected ? Grade::kFailed : Grade::kWarning,
-           expected
-               ? "something has removed its filter from " + name + "; restart the gateway"
-               : "off: a machine that wakes from a pause can draw traffic away. It needs CAP_BPF and kernel.fence");
+    Expect(
+        "fence", expected && interface.fence, "attached to " + name, expected ? Grade::kFailed : Grade::kWarning,
+        expected
+            ? "something has removed its filter from " + name + "; restart the gateway"
+            : "off: a machine that wakes from a pause can draw traffic away. `unfenced` in the gateway's log says why");
   }
 
   void CheckKernel() {

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "host/kernel/hook.h"
+#include "host/kernel/identity.h"
 #include "host/kernel/inspection.h"
 #include "site.h"
 
@@ -92,6 +93,14 @@ TEST_P(HostChanges, InspectionNamesAFenceAndRulesThatAreGone) {
   const Inspection found = Inspection::Of(ConfigOf(Side::kA));
   EXPECT_FALSE(found.interfaces.at(0).fence);
   EXPECT_EQ(found.rules, false);
+}
+
+// In an upgrade, the command's own version may have rules that the running gateway's lacks.
+TEST_P(HostChanges, InspectionTakesTheRulesOfAnotherVersionForRules) {
+  StartServingAndDie(ConfigOf(Side::kA), 0ms);
+  const std::string table = "inet " + TableName(ConfigOf(Side::kA));
+  a_.Run("nft 'flush chain " + table + " output; add rule " + table + " output meta l4proto sctp drop'");
+  EXPECT_EQ(Inspection::Of(ConfigOf(Side::kA)).rules, true);
 }
 
 TEST_P(HostChanges, FenceIsNotClaimedBesideAnIngressQdisc) {

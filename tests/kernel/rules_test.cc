@@ -6,6 +6,7 @@
 
 #include "host/system/socket.h"
 #include "site.h"
+#include "wire/writer.h"
 
 namespace hitless::host::kernel {
 namespace {
@@ -49,13 +50,33 @@ class RulesTest : public Site {
     return Count(heard, 1, 300ms) == 1;
   }
 
-  // The host has seen no INIT.
+  // With the pair's tag, and a right checksum.
   bool CookieEchoArrives(uint16_t port, Duration within) {
     const FileDescriptor heard = a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
-    const std::array<uint16_t, 8> packet = {htons(5000), htons(port), 0, htons(1), 0, 0, htons(10 << 8), htons(4)};
+    const Bytes packet = PacketOf({kPeersPort, port, {kPairsTag}}, {uint32_t{10} << 24 | 4});
     const SocketAddress to(*IpAddress::Parse(Address(kA)), 0);
-    sendto(peer_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP).get(), packet.data(), sizeof packet, 0, to.raw(), to.size());
+    sendto(peer_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP).get(), packet.data(), packet.size(), 0, to.raw(), to.size());
     return Count(heard, 1, within) == 1;
+  }
+
+  void SendAsGateway(Kernel& kernel, const Bytes& packet) {
+    const sctp::Route route{*IpAddress::Parse(Address(kA)), *IpAddress::Parse(Address(kPeer)), 0, sctp::Transport::kIp};
+    kernel.BeforeSending({route, packet});
+    const FileDescriptor raw = a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
+    const SocketAddress from(route.local, 0), to(route.remote, 0);
+    ASSERT_EQ(bind(raw.get(), from.raw(), from.size()), 0);
+    ASSERT_TRUE(SetOption(raw.get(), SOL_SOCKET, SO_MARK, static_cast<int>(kernel.mark())));
+    ASSERT_GT(sendto(raw.get(), packet.data(), packet.size(), 0, to.raw(), to.size()), 0);
+  }
+
+  static Bytes PacketOf(const wire::CommonHeader& header, std::initializer_list<uint32_t> words) {
+    Bytes packet;
+    wire::Writer writer(packet);
+    for (const uint32_t word : {uint32_t{header.source_port} << 16 | header.destination_port, header.tag.value, 0U})
+      writer.Put32(word);
+    for (const uint32_t word : words) writer.Put32(word);
+    wire::FillInChecksum(packet);
+    return packet;
   }
 
   void AddSecondInterface() {
@@ -65,6 +86,8 @@ class RulesTest : public Site {
   }
 
   pid_t frozen_ = 0;
+  static constexpr uint16_t kPeersPort = 5000;
+  static constexpr uint32_t kPairsTag = 1;
   // RFC 3692. It is unknown to every host, as SCTP is to one without the module.
   static constexpr int kExperimentalProtocol = 253;
 };
@@ -100,12 +123,28 @@ TEST_P(RulesTest, StatefulFirewallJudgesAPacketOfAnUnseenAssociationByItsPort) {
   EXPECT_FALSE(CookieEchoArrives(2906, 300ms));
 }
 
-// Fails with: drops the rest of a handshake
-TEST_P(RulesTest, KnownBugFirewallThatAdmitsOnlyNewConnectionsPassesAHandshakeThatATrialDivides) {
+TEST_P(RulesTest, StatefulFirewallLetsOutAPacketOfAnUnseenAssociation) {
+  const auto kernel = StartServing(ConfigOf(Side::kA));
+  a_.Run(R"(nft 'table inet host { chain output { type filter hook output priority 0;
+            meta l4proto sctp ct state invalid drop; }; }')");
+  const FileDescriptor heard = peer_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
+  const Bytes sack = PacketOf({2905, kPeersPort, {7}}, {uint32_t{3} << 24 | 16, 0, 0, 0});
+  SendAsGateway(*kernel, sack);
+  EXPECT_EQ(Count(heard, 1), 1);
+}
+
+// The INIT has reached the mate.
+TEST_P(RulesTest, FirewallThatAdmitsOnlyNewConnectionsPassesAHandshakeThatATrialDivides) {
   const auto kernel = StartServing(ConfigOf(Side::kA));
   a_.Run(R"(nft 'table inet host { chain input { type filter hook input priority 0;
             ct state established accept; ct state new sctp dport 2905 accept; meta l4proto sctp drop; }; }')");
-  EXPECT_TRUE(CookieEchoArrives(2905, 300ms)) << "The firewall drops the rest of a handshake.";
+  ASSERT_FALSE(CookieEchoArrives(2905, 300ms));
+  const FileDescriptor heard = a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
+  const Bytes init_ack = PacketOf({2905, kPeersPort, {7}}, {uint32_t{2} << 24 | 20, kPairsTag, 0, 0, 0});
+  SendAsGateway(*kernel, init_ack);
+  EXPECT_TRUE(StaysSilent(heard)) << "the gateway would get a packet that no peer has sent";
+  EXPECT_TRUE(CookieEchoArrives(2905, 3s)) << "The firewall drops the rest of a handshake.";
+  EXPECT_FALSE(CookieEchoArrives(2906, 300ms));
 }
 
 // A peer that checks its neighbours writes from its link-local address, to which the host always has a route.

@@ -73,7 +73,10 @@ class Gateway final : private node::Environment, private Connections::Observer {
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
   uint64_t Next() override { return random_.Next(); }
-  void SendPacket(const sctp::Datagram& datagram) override { peers_.Send(datagram, kernel_->mark()); }
+  void SendPacket(const sctp::Datagram& datagram) override {
+    kernel_->BeforeSending(datagram);
+    peers_.Send(datagram, kernel_->mark());
+  }
   void SendPackets(const sctp::SharedPackets& packets) override { peers_.SendAll(packets, kernel_->mark()); }
   void SetFence(Instant deadline) override;
   void HoldAddresses(Side side, bool hold) override { kernel_->HoldAddresses(side, hold); }

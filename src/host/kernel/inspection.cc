@@ -35,7 +35,7 @@ Inspection Inspection::Of(const Config& config) {
                                 .mate_on_segment = !layout.mate_on_segment.empty(),
                                 .fence = interface.ok() && Fence::IsAttached(config, interface->index())});
   }
-  if (!found.interfaces.empty()) found.rules = KeptTables::AreInstalled(RulesOfNode(config));
+  if (!found.interfaces.empty()) found.rules = KeptTables::HasRules(RulesOfNode(config).table);
   return found;
 }
 

@@ -18,7 +18,8 @@ struct Inspection {
 
   std::vector<OfInterface> interfaces;
   bool sctp_module = false;
-  std::optional<bool> rules;  // unknown without CAP_NET_ADMIN
+  // Whether there are any, since only the gateway knows which its version needs. Unknown without CAP_NET_ADMIN.
+  std::optional<bool> rules;
 
   static Inspection Of(const Config& config);
 };

@@ -35,6 +35,10 @@ constexpr char kAfterTracking[] = R"(
       type filter hook prerouting priority -199;
       {2}
     }}
+    chain output_after_tracking {{
+      type filter hook output priority -199;
+      {3}
+    }}
   }}
 )";
 // Adding the table first lets the deletion succeed whether or not it was there.
@@ -93,8 +97,8 @@ absl::StatusOr<std::unique_ptr<KeptTables>> KeptTables::Install(OutputRules rule
   std::unique_ptr<KeptTables> kept(new KeptTables(std::move(rules), log));
   // The name is new each time, since a process that is still ending would have the last one.
   const bool is_held = kept->Write(fmt::format("hitless_held_{:x}", RandomNumber()), "flags owner;").ok();
-  // Each copy costs every packet that arrives, and nobody reads those once this process has ended.
-  if (is_held) kept->rules_.after_tracking.clear();
+  // Each copy costs every packet, and none is ours once this process has ended.
+  if (is_held) kept->rules_.after_tracking = {};
   if (absl::Status status = kept->Write(kept->rules_.table, ""); !status.ok()) return status;
   if (!is_held) {
     log.Write(Severity::kWarning, "rules_not_held",
@@ -115,8 +119,8 @@ absl::Status KeptTables::Write(const std::string& table, const char* flags) {
   };
   const std::string inet = text("inet", rules_.inet);
   const std::string arp = rules_.arp.empty() ? "" : text("arp", rules_.arp);
-  const std::string tracking =
-      rules_.after_tracking.empty() ? "" : fmt::format(kAfterTracking, table, flags, rules_.after_tracking);
+  const auto& [inbound, outbound] = rules_.after_tracking;
+  const std::string tracking = inbound.empty() ? "" : fmt::format(kAfterTracking, table, flags, inbound, outbound);
   absl::Status status;
   for (const std::string& optional : {tracking + arp, tracking, arp, std::string()}) {
     status = Change(nft_.get(), inet + optional);
@@ -128,7 +132,7 @@ absl::Status KeptTables::Write(const std::string& table, const char* flags) {
 // What the reports say does not matter, and neither does it if some were lost.
 Instant KeptTables::PutBack(Instant now) {
   while (recv(changes_.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) continue;
-  const std::optional<bool> installed = AreInstalled(rules_);
+  const std::optional<bool> installed = HasRules(rules_.table, std::ranges::count(rules_.inet, '\n'));
   if (!installed) return now + kPutBackAgainAfter;
   const absl::Status status = *installed ? absl::OkStatus() : Write(rules_.table, "");
   const bool was_damaged = damaged_.exchange(!status.ok());
@@ -149,9 +153,9 @@ absl::Status KeptTables::Remove(const std::string& table) {
   return Change(nft.get(), fmt::format(kDeletion, "inet", table));
 }
 
-std::optional<bool> KeptTables::AreInstalled(const OutputRules& rules) {
-  const std::optional<ptrdiff_t> found = CountRules(rules.table, "output");
-  return found ? std::optional(*found >= std::ranges::count(rules.inet, '\n')) : std::nullopt;
+std::optional<bool> KeptTables::HasRules(const std::string& table, ptrdiff_t at_least) {
+  const std::optional<ptrdiff_t> found = CountRules(table, "output");
+  return found ? std::optional(*found >= at_least) : std::nullopt;
 }
 
 }  // namespace hitless::host::kernel

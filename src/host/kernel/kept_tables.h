@@ -16,10 +16,14 @@ namespace hitless::host::kernel {
 
 // Rules of nftables, one to a line. The first two are for what the host sends.
 struct OutputRules {
+  struct AfterTracking {
+    std::string inbound, outbound;
+  };
+
   std::string table;
   std::string inet;
-  std::string arp;             // A kernel may be built without tables for ARP, and then goes without these.
-  std::string after_tracking;  // for what arrives. A kernel without connection tracking goes without these.
+  std::string arp;               // A kernel may be built without tables for ARP, and then goes without these.
+  AfterTracking after_tracking;  // A kernel without connection tracking goes without these.
 };
 
 // Keeps rules in force through whatever a firewall does, and beyond the end of this process.
@@ -32,7 +36,7 @@ class KeptTables {
   static absl::StatusOr<std::unique_ptr<KeptTables>> Install(OutputRules rules, EventLog& log);
   // These two are about the ordinary table. The second gives nothing if we may not look.
   static absl::Status Remove(const std::string& table);
-  static std::optional<bool> AreInstalled(const OutputRules& rules);
+  static std::optional<bool> HasRules(const std::string& table, ptrdiff_t at_least = 1);
 
   bool damaged() const { return damaged_; }  // The ordinary table is gone, and cannot be put back.
 

@@ -6,6 +6,7 @@
 
 #include "host/kernel/announcer.h"
 #include "host/kernel/attachment.h"
+#include "host/kernel/connection_tracking.h"
 #include "host/kernel/hook.h"
 #include "host/kernel/hook_check.h"
 #include "host/kernel/leftovers.h"
@@ -84,6 +85,16 @@ class Managed : public Kernel {
   }
 
   void ProbeSegment() override { Request(probe_); }
+  void BeforeSending(const sctp::Datagram& datagram) override {
+    if (datagram.route.transport != sctp::Transport::kIp ||
+        !wire::SeemsToBeginWith(wire::ChunkType::kInitAck, datagram.packet))
+      return;
+    for (const Side side : kSides) {
+      if (fence_.IsClaimed(side) &&
+          std::ranges::count(config_.service[Index(side)], datagram.route.local, &IpNetwork::address) > 0)
+        tracking_.ShowInitOf(datagram);
+    }
+  }
   void RepeatRouteTrials() override { Request(repeat_trials_); }
   void SetLone(bool is_lone) override {
     if (announcer_ && is_lone_.exchange(is_lone) != is_lone) poller_->Wake();
@@ -134,8 +145,9 @@ class Managed : public Kernel {
     }
     for (const int index : indices) Fence::DetachStale(config_, index);
     log_.Write(Severity::kWarning, "unfenced",
-               "Running without the kernel's fence, which needs CAP_BPF and CAP_NET_ADMIN: " + why +
-                   ". No message is at risk, but a stale machine can draw traffic away and stall it.");
+               "Running without the kernel's fence: " + why +
+                   ". It needs CAP_BPF, CAP_NET_ADMIN, and in a container a seccomp profile that allows `bpf`. No "
+                   "message is at risk, but a stale machine can draw traffic away and stall it.");
     return absl::OkStatus();
   }
 
@@ -204,6 +216,7 @@ class Managed : public Kernel {
   EventLog& log_;
   const std::function<void()> on_answered_;
   Fence fence_{config_};
+  const ConnectionTracking tracking_{config_};
   std::unique_ptr<KeptTables> rules_;
   std::vector<std::unique_ptr<Attachment>> attachments_;
   std::atomic<bool> announce_ = false;

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "host/kernel/config.h"
 #include "host/system/clock.h"
+#include "sctp/types/datagram.h"
 
 namespace hitless::host::kernel {
 
@@ -30,6 +31,7 @@ class Kernel {
   virtual void SetFenceAsOf(Instant now, Instant deadline) = 0;
   virtual void HoldAddresses(Side side, bool hold) = 0;
   virtual void ProbeSegment() = 0;
+  virtual void BeforeSending(const sctp::Datagram& /*datagram*/) {}  // see ConnectionTracking
   // See lacks_route.
   virtual void RepeatRouteTrials() {}
 

@@ -77,7 +77,7 @@ absl::Status RemoveStaleFences(const Config& config, EventLog& log) {
 }
 
 std::vector<std::string> TablesOfOtherPairs(const Config& config) {
-  if (!KeptTables::AreInstalled({.table = TableName(config)}).has_value()) return {};  // libnftables would exit.
+  if (!KeptTables::HasRules(TableName(config)).has_value()) return {};  // libnftables would exit.
   std::vector<std::string> tables = FindStaleTables(config);
   std::erase(tables, TableName({.pair = config.pair, .side = Other(config.side)}));
   return tables;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "host/kernel/bgp_messages.h"
+#include "host/kernel/connection_tracking.h"
 #include "host/kernel/fence_state.h"
 #include "host/kernel/identity.h"
 
@@ -32,7 +33,8 @@ constexpr char kBfdSourcePort[] = "udp dport 3784 udp sport < 49152 udp sport se
 // An association moves between the machines, so each one's connection tracking sees only part of it, and calls the rest
 // invalid. This makes such a packet untracked, so that the firewall judges it by its addresses and ports. It leaves a
 // packet that has a connection as it is. Unlike a test of the state, it does not turn tracking on.
-constexpr char kUntrackInvalid[] = "{} daddr {} meta l4proto sctp notrack accept\n";
+constexpr char kUntrackInvalid[] = "{} {} {} meta l4proto sctp notrack accept\n";
+constexpr char kDropStandIn[] = "sctp vtag 0 sctp checksum {:#x} drop\n";
 
 // Linux answers ARP for any of its addresses on any interface, and the fence is only on those that are named.
 constexpr char kArpElsewhere[] = "arp operation reply arp saddr ip {{ {} }} oifname != {{ \"{}\" }} counter drop\n";
@@ -71,12 +73,13 @@ std::string InetRules(const Config& config) {
   return rules;
 }
 
-std::string RulesAfterTracking(const Config& config) {
-  std::string rules;
+OutputRules::AfterTracking RulesAfterTracking(const Config& config) {
+  OutputRules::AfterTracking rules{.inbound = fmt::format(kDropStandIn, ConnectionTracking::kChecksumOfStandIn)};
   for (const auto& networks : config.service) {
     for (const IpNetwork& network : networks) {
-      const bool ipv4 = network.address.family() == Family::kIpv4;
-      rules += fmt::format(kUntrackInvalid, ipv4 ? "ip" : "ip6", network.address.ToString());
+      const char* const family = network.address.family() == Family::kIpv4 ? "ip" : "ip6";
+      rules.inbound += fmt::format(kUntrackInvalid, family, "daddr", network.address.ToString());
+      rules.outbound += fmt::format(kUntrackInvalid, family, "saddr", network.address.ToString());
     }
   }
   return rules;

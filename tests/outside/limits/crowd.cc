@@ -327,7 +327,7 @@ void Timers(A& a) {
   if (a.withholds) a.tries = std::min(a.tries, 2);
   if (a.state >= kUp) {
     most_tries = std::max<double>(most_tries, a.tries);
-    if (a.tries == 11) ++count["gave_up"];
+    if (a.tries == 11 && ++count["gave_up"] < 20) fprintf(stderr, "GAVE UP %lx port %d state %d path %d sent %ld peer_closes %d\n", a.key(), a.port, a.state, a.path, a.sent, a.peer_closes);
   }
   if (a.state != kUp) return Emit(a, a.control);
   for (long i = 0; i < a.sent; ++i) Lose(a, a.out[i]);
@@ -336,12 +336,13 @@ void Timers(A& a) {
 }
 int main(int, char** argv) {
   hosts = atoi(argv[1]), streams = atoi(argv[2]), first_host = 0x0a400001 + atoi(argv[3]), next_port.resize(hosts);
-  fd = socket(AF_INET, SOCK_DGRAM, 0);
+  const bool raw = getenv("OVER_IP");
+  fd = raw ? socket(AF_INET, SOCK_RAW, IPPROTO_SCTP) : socket(AF_INET, SOCK_DGRAM, 0);
   int on = 1, room = 64 << 20;
   setsockopt(fd, IPPROTO_IP, IP_PKTINFO, &on, 4), setsockopt(fd, SOL_SOCKET, SO_RCVBUFFORCE, &room, 4),
       setsockopt(fd, SOL_SOCKET, SO_SNDBUFFORCE, &room, 4);
   sockaddr_in self{AF_INET, htons(9899)};
-  if (bind(fd, (sockaddr*)&self, sizeof self)) return 2;
+  if (!raw && bind(fd, (sockaddr*)&self, sizeof self)) return 2;
   static mmsghdr m[64];
   static iovec v[64];
   static sockaddr_in from[64];
@@ -378,7 +379,7 @@ int main(int, char** argv) {
         v[i] = {data[i], 2048}, m[i].msg_hdr = {&from[i], sizeof from[i], &v[i], 1, c[i], 64};
       n = recvmmsg(fd, m, 64, MSG_DONTWAIT, nullptr);
       for (int i = 0; i < n; ++i)
-        OnPacket(data[i], m[i].msg_len, ntohl(from[i].sin_addr.s_addr),
+        OnPacket(data[i] + 20 * raw, m[i].msg_len - 20 * raw, ntohl(from[i].sin_addr.s_addr),
                  ntohl(((in_pktinfo*)CMSG_DATA(CMSG_FIRSTHDR(&m[i].msg_hdr)))->ipi_addr.s_addr));
     }
     for (size_t n = closed.size(); n && opening < at_once && up + opening < want; --n)
@@ -397,7 +398,7 @@ int main(int, char** argv) {
       if (A& a = all[rnd() % all.size()]; a.state == kUp) a.closing = true, Touch(a);
     for (abort_credit += (now - before) * aborts; abort_credit >= 1; --abort_credit)
       if (A& a = all[rnd() % all.size()]; a.state == kUp) Emit(a, Chunk(6, 0, "")), End(a, "own_aborts");
-    for (timer_credit += std::min(1.0, (now - before) / 0.02) * all.size(); timer_credit >= 1; --timer_credit)
+    for (timer_credit += std::min(1.0, (now - before) / std::max(0.02, all.size() / 5e5)) * all.size(); timer_credit >= 1; --timer_credit)
       Timers(all[hand++ % all.size()]);
     static std::deque<A*> line;
     for (A* a : std::exchange(dirty, {})) line.push_back(a);

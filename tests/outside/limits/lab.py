@@ -134,8 +134,11 @@ class Lab:
         ext4=False,
         listener="",
         disk_speed=None,
+        ip=False,
     ):
         self.root, self.name, self.listener = Path(root).resolve(), name, listener
+        if ip:
+            os.environ["OVER_IP"], tail = "1", 'transport = "ip"\n' + tail
         self.dir, self.gateways, self.peers, self.app, self.died = Path("/run/lab"), {}, Group(), Group(), []
         self.hitless = Path(gateway or os.environ.get("GATEWAY") or self.root / "build/bin/hitless")
         mine = sorted(os.sched_getaffinity(0))

@@ -25,7 +25,7 @@ void Dial(A& a) {
   a = {};
   a.s = usrsctp_socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP, nullptr, nullptr, 0, nullptr);
   sctp_udpencaps udp{};
-  udp.sue_address.ss_family = AF_INET, udp.sue_port = htons(9899);
+  udp.sue_address.ss_family = AF_INET, udp.sue_port = htons(getenv("OVER_IP") ? 0 : 9899);
   Set(a.s, IPPROTO_SCTP, SCTP_REMOTE_UDP_ENCAPS_PORT, udp),
       Set(a.s, IPPROTO_SCTP, SCTP_INITMSG, sctp_initmsg{uint16_t(streams), uint16_t(streams), 0, 0});
   Set(a.s, IPPROTO_SCTP, SCTP_NODELAY, 1), Set(a.s, IPPROTO_SCTP, SCTP_RECVRCVINFO, 1),
@@ -83,8 +83,9 @@ uint32_t Send(A& a) {
 int main(int, char** argv) {
   address = ntohl(inet_addr(argv[1])), streams = atoi(argv[2]);
   const std::string p = argv[3];
-  const bool tuned = p == "tuned", carrier = p == "carrier";
-  usrsctp_init(9899, nullptr, nullptr);
+  const bool seldom = p == "seldom";  // as tuned, with the heartbeat interval of RFC 9260
+  const bool tuned = p == "tuned" || seldom, carrier = p == "carrier";
+  usrsctp_init(getenv("OVER_IP") ? 0 : 9899, nullptr, nullptr);
   if (p != "stock") {  // the profiles of workloads/README.md
     usrsctp_sysctl_set_sctp_rto_initial_default(carrier ? 120
                                                 : tuned ? 200
@@ -99,7 +100,7 @@ int main(int, char** argv) {
                                                      : tuned ? 2
                                                              : 5);
     usrsctp_sysctl_set_sctp_assoc_rtx_max_default(10),
-        usrsctp_sysctl_set_sctp_heartbeat_interval_default(carrier || tuned ? 1000 : 30000);
+        usrsctp_sysctl_set_sctp_heartbeat_interval_default((carrier || tuned) && !seldom ? 1000 : 30000);
     usrsctp_sysctl_set_sctp_delayed_sack_time_default(200),
         usrsctp_sysctl_set_sctp_path_pf_threshold(p == "quick" ? 0 : 0xffff),
         usrsctp_sysctl_set_sctp_asconf_enable(p == "asconf");

@@ -60,7 +60,8 @@ absl::Status TakeBack(const host::Config& config, bool force) {
   if (absl::Status status = RelieveSpare(pair, force); !status.ok()) return status;
   const Node& mate = pair.nodes.back();
   if (!mate.Is("primary")) return absl::FailedPreconditionError(mate.name + " is not the primary");
-  return WithoutClaims(config, [&] { return mate.client.Command("/hand-back").status(); });
+  const Json request = {{"format", AskSpare(config).value_or(Json::object()).value("format", FormatLevel::k3_0)}};
+  return WithoutClaims(config, [&] { return mate.client.Command("/hand-back", request.dump()).status(); });
 }
 
 }  // namespace

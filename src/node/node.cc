@@ -417,10 +417,10 @@ std::optional<std::string> Node::Switchover(Instant now, bool force) {
   return context_.membership.primary()->RequestSwitchover();
 }
 
-std::optional<std::string> Node::HandBack(Instant now) {
+std::optional<std::string> Node::HandBack(Instant now, FormatLevel known) {
   context_.watch.Advance(now);
   if (!primary()) return "this node is not the primary";
-  return context_.membership.primary()->vacancy().RequestHandBack();
+  return context_.membership.primary()->vacancy().RequestHandBack(known);
 }
 
 bool Node::MayLeave() const { return context_.membership.may_leave() && spooler_.all_safe(); }

@@ -37,7 +37,7 @@ class Arbiter {
   // believed.
   void SetMayBeRestoredIn(std::optional<uint64_t> store) { restored_in_ = store; }
   // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
-  void PostOffer();
+  void PostOffer(FormatLevel needed);
   // The store has been reset, and holds no record, or one of ours that is out of date.
   bool has_only_forgotten() const;
   // Asks for a read sooner than the routine one.

@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 
+#include "base/format_level.h"
 #include "base/names.h"
 
 namespace hitless::pair {
@@ -14,6 +15,13 @@ using MachineName = std::string;
 // As the operator has named it. That is all that version 2 writes.
 inline std::string GivenName(const MachineName& machine) { return machine.substr(0, machine.find('@')); }
 
+// What a spare must know to be admitted. Heartbeats leave it out, so holders that differ only in this are equal.
+struct NeededFormat {
+  FormatLevel level = kOldestFormat;
+
+  friend bool operator==(const NeededFormat&, const NeededFormat&) { return true; }
+};
+
 // Which machine has each side: its addresses, and its place in the record. That is one at a time.
 //
 // A side changes hands only by a swap, and nothing expires, so no clock and no outage of the arbiter can free one. A
@@ -21,6 +29,7 @@ inline std::string GivenName(const MachineName& machine) { return machine.substr
 struct Holders {
   std::array<MachineName, 2> names;  // by Side
   bool vacant = false;               // the primary offers the other side to the first spare that claims it
+  NeededFormat needed;               // for that offer. A machine that would be refused must not keep others out.
 
   const MachineName& of(Side side) const { return names[Index(side)]; }
 

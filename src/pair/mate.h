@@ -51,6 +51,7 @@ class Mate {
   // A primary needs its mate to know the level that is in force in its log.
   void SetNeededFormat(FormatLevel level) { needed_format_ = level; }
   // It is heard, and knows less. Neither node follows the other, and neither gives the other up.
+  FormatLevel needed_format() const { return needed_format_; }
   bool is_too_old() const { return alive() && format() < needed_format_; }
   static constexpr char kTooOld[] =
       "one machine's version is too old for the other: 3.1.0 pairs with nothing before 3.0.0, and with 3.0.0 only "

@@ -53,7 +53,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   if (context_.arbiter.after_reset()) {
     if (MayReturnToFormerStore()) context_.arbiter.DisownTries();
     if (MateSeesSameReset() && !cannot_restore()) context_.arbiter.Restore(desired);
-    if (!gating_mate() && vacancy_.IsForgotten()) context_.arbiter.PostOffer();
+    if (!gating_mate() && vacancy_.IsForgotten()) context_.arbiter.PostOffer(context_.mate.needed_format());
     return;
   }
   // Even the same record again settles an admission that may be on its way.

@@ -51,6 +51,7 @@ size_t Spare::NextToAsk() const {
 std::optional<Side> Spare::SideOnOffer(const Watched& watched, Instant now) {
   const std::optional<Record>& record = watched.reading.record;
   if (!record || !record->holders.vacant || record->knocked || watched.sight != Sight::kAnswered) return std::nullopt;
+  if (record->holders.needed.level > kLatestFormat) return std::nullopt;
   const bool primary_lives = now <= watched.changed_at + watched.candidate.poll + watched.candidate.timeout;
   const Side side = Other(record->primary.side);
   return primary_lives && watched.candidate.names[Index(side)] ? std::optional(side) : std::nullopt;

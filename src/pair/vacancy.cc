@@ -52,6 +52,7 @@ void Vacancy::Amend(Record& desired) const {
       !desired.standby && !context_.arbiter.record()->standby && context_.watch.now() >= search_.vouched_at() + limit;
   desired.holders.vacant = context_.config.has_spares() && has_no_tenure && had_its_time && !context_.mate.alive() &&
                            context_.mate.silence() >= limit;
+  desired.holders.needed = {context_.mate.needed_format()};
   if (drops_holder() && !desired.standby) {
     desired.holders.names[Index(side())].clear();
     desired.holders.vacant = false;
@@ -66,7 +67,8 @@ bool Vacancy::IsForgotten() const {
   return config.has_spares() && quiet >= 2 * config.cold_start_after;
 }
 
-std::optional<std::string> Vacancy::RequestHandBack() {
+std::optional<std::string> Vacancy::RequestHandBack(FormatLevel known) {
+  if (known < context_.mate.needed_format()) return "the pair has been upgraded, and this machine's gateway has not";
   if (holders().of(side()).empty()) return "no spare holds that side";
   if (context_.arbiter.lost()) return "the arbiter cannot be reached";
   if (!handing_back()) hand_back_asked_at_ = context_.watch.awake();

@@ -18,8 +18,8 @@ class Vacancy {
   // The arbiter has lost the record, and there is no mate to restore it with. Whichever spare comes will do for that.
   bool IsForgotten() const;
 
-  // Returns why not, if it cannot be done.
-  std::optional<std::string> RequestHandBack();
+  // Returns why not, if it cannot be done. `known` is the format level of the side's own machine.
+  std::optional<std::string> RequestHandBack(FormatLevel known);
   // First the primary adopts the holder's service addresses, while the holder still relays. Then it drops the holder.
   bool handing_back() const { return hand_back_asked_at_.has_value(); }
   bool drops_holder() const;

@@ -739,6 +739,17 @@ TEST_F(Pair, LonePrimaryCallsASpareThroughAnEmptiedArbiterAndRestoresItWithWhoev
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
+TEST_F(Pair, UpgradedPrimaryOffersAndHandsBackASideOnlyToUpgradedMachines) {
+  a_->config.vacant_after = 5s;
+  a_->mate.SetNeededFormat(FormatLevel::k3_1);
+  b_->running = false;
+  Run(12s);
+  ASSERT_TRUE(world_.store.record->holders.vacant);
+  EXPECT_EQ(world_.store.record->holders.needed.level, FormatLevel::k3_1);
+  EXPECT_EQ(a_->membership.primary()->vacancy().RequestHandBack(FormatLevel::k3_0),
+            "the pair has been upgraded, and this machine's gateway has not");
+}
+
 TEST_F(Pair, LonePrimaryCallsASpareThroughAnOlderArbiter) {
   a_->config.vacant_after = 5s;
   const Reading older = world_.store;

@@ -45,6 +45,18 @@ TEST_F(SpareSearch, IsNotWastedOnAPrimaryThatHasDied) {
   EXPECT_EQ(arbiter_[1].record->holders, (Holders{{"", "spare"}}));
 }
 
+TEST_F(SpareSearch, LeavesASideThatItIsTooOldForToOthers) {
+  arbiter_[0].record->holders.needed = {FormatLevel{static_cast<uint8_t>(kLatestFormat) + 1}};
+  arbiter_[1].record->holders.needed = {kLatestFormat};
+  Poll();
+  Renew(0);
+  Poll();
+  EXPECT_TRUE(claims_.empty());
+  Renew(1);
+  Poll();
+  EXPECT_EQ(claims_, std::vector<size_t>{1});
+}
+
 TEST_F(SpareSearch, HeedsAnOfferInAStoreThatHasGoneBackInTime) {
   arbiter_[1] = {kStore, 500, Record{.arbiter = kStore}};
   Poll();

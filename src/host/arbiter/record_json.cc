@@ -109,7 +109,8 @@ NamedRecord Decode(const Json& json) {
     record.holders.names[Index(side)] =
         json.value("held_by", Json::object()).value(named.machines[Index(side)].name, "");
   }
-  record.holders.vacant = json.value("vacant", false);
+  record.holders.vacant = json.value("vacant", json.contains("vacant_for_format"));
+  record.holders.needed = {json.value("vacant_for_format", FormatLevel::k3_0)};
   record.knocked = json.value("knocked", false);
   record.roll = {RollFromJson(json.value("roll", Json::array()), named.machines),
                  MachinesFromJson(json.value("awaited", Json::array()), named.machines)};
@@ -144,7 +145,10 @@ std::string ToJson(const NamedRecord& named) {
     if (!record.holders.of(side).empty()) json["held_by"][machines[Index(side)].name] = record.holders.of(side);
   }
   if (!key_name.empty()) json["key"] = key_name;
-  if (record.holders.vacant) json["vacant"] = true;
+  // A spare of 3.0.0 would claim a side that it cannot serve, so it is not to see such an offer.
+  const FormatLevel needed = record.holders.needed.level;
+  if (record.holders.vacant && needed <= FormatLevel::k3_0) json["vacant"] = true;
+  if (record.holders.vacant && needed > FormatLevel::k3_0) json["vacant_for_format"] = needed;
   if (record.knocked) json["knocked"] = true;
   if (!record.roll.known.entries().empty()) json["roll"] = RollToJson(record.roll.known, machines);
   if (!record.roll.awaited.empty()) json["awaited"] = MachinesToJson(record.roll.awaited, machines);

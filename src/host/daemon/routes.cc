@@ -93,9 +93,13 @@ class Routes {
     return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
   }
 
-  // Likewise.
-  AdminReply PostHandBack(const AdminRequest&) {
-    const auto refusal = daemon_.OnLoop([&daemon = daemon_] { return daemon.gateway().node().HandBack(Now()); });
+  // Likewise. The body is {"format": LEVEL}, of the machine that asks. Version 3.0.0 names none.
+  AdminReply PostHandBack(const AdminRequest& request) {
+    const Json body = Json::parse(request.body, nullptr, /*allow_exceptions=*/false);
+    const bool names_level = body.contains("format") && body["format"].is_number_unsigned();
+    const FormatLevel known = names_level ? body["format"].get<FormatLevel>() : FormatLevel::k3_0;
+    const auto refusal =
+        daemon_.OnLoop([&daemon = daemon_, known] { return daemon.gateway().node().HandBack(Now(), known); });
     if (!refusal) return Unresponsive();
     return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
   }

@@ -244,6 +244,7 @@ std::string Lookout::StatusJson() const {
   const std::lock_guard lock(mutex_);
   nlohmann::ordered_json json = {{"spare", repertoire_.name()},
                                  {"version", Version()},
+                                 {"format", kLatestFormat},
                                  {"started_ms", started_.time_since_epoch() / 1ms},
                                  {"state", pairs_in_sight_ > 0 ? "idle" : "no-arbiter"},
                                  {"pairs", repertoire_.pairs().size()},

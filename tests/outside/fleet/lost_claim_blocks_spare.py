@@ -14,7 +14,7 @@ def script():
     f.power_cut("1a")
     time.sleep(3)
     f.send(signal.SIGSTOP, *f.spares)  # so that their reads coincide, as they do by chance
-    need("an offer", lambda: '"vacant":true' in f.etcd.record("p1"))
+    need("an offer", lambda: '"vacant' in f.etcd.record("p1"))
     f.send(signal.SIGCONT, *f.spares[: 1 if CONTROL else 2])
     winner = need("a spare", lambda: f.role("p1", "standby"))
     (loser,) = set(f.spares) - {winner}

@@ -30,7 +30,7 @@ A way first failed if its own address had three answers and the mate's none. Wit
 ## What is left
 
 - A hook's move may take seconds, so nothing is tried where one moves the addresses. Such a pair has the caveat `adoption-untested` while it has peers.
-- A firewall that drops only a new peer's packets to the mate's address shows at the next trial.
+- A firewall that drops only a new peer's packets to the mate's address shows at the next trial. [A peer that relies on adoption calls for one](bug-new-peer-is-not-tried.md).
 - No trial is made beside a mate of 2.0.1. That version takes a failure of a check that it does not know as a reason to refuse a switchover, which would stop an upgrade half-way.
 
 **Tests.** `MatesAddress.*`, and `tests/operations/test_adopted_address.py` on real hosts, with adoption and with shadowing.

@@ -15,7 +15,8 @@ The earlier guess, that the tally starts again after a silence, was half right: 
 | The same with eight, ending after 150 ms without any outcome | Three tests still failed: a port that dropped large packets must be cleared within 0.5 s. |
 | **That, and eight answers for the loss by size too** | Chosen. A repair shows about 0.13 s later than before. |
 
-**What is left.** The run is the machine's, not a peer's. If the way to one of many peers loses three packets in four, `some-peers` comes and goes until `light-loss` has its thirty losses.
+**One peer of many.** The run first counted any peer's answers, so the sound ones completed it, and a lossy way to one peer was called protected between two blames. Now only the peers that were missed count, and they are probed every 50 ms meanwhile (`WayToOnePeerThatLosesThreeInFour.*`).
+The repair of one peer's way so shows after 0.4 s. To hurry while the blame still stood made the pair rely on that peer's quick probes for too long afterwards. Between two blames the pair is partly protected, with the check untested.
 
 **Another bug that this redrew** (`hitless-sim --class verdicts --seed 93`). A held-down standby's trial ended after 0.7 s though its only peer, which ignores that address, had no association just then. The next came 3.5 s later.
 Such a trial costs nobody anything, so it now lasts until it has shown something. Two guesses before that were wrong: the standby had never been answered in that trial, and counted as untested.

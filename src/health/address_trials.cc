@@ -70,21 +70,22 @@ void AdoptionCheck::Look(bool may_try) {
   looked_at_ = now;
   bool has_new_way = false;
   bool can_try = false;
-  is_needed_ = has_new_service_ = false;
+  is_needed_ = lacks_trial_ = false;
   if (context_.steering.is_plain()) return;
   for (const auto& [key, peer] : table_.peers) {
     is_needed_ |= TakesBothAddresses(peer);
-    has_new_service_ |= TakesBothAddresses(peer) && !tried_services_.contains(peer.service);
+    lacks_trial_ |= TakesBothAddresses(peer) && !tried_services_.contains(peer.service);
     for (const PeerTable::Way& way : peer.ways) {
-      const bool is_testable = may_try && AnswersBothMachines(peer, way);
-      can_try |= is_testable;
-      has_new_way |= is_testable && !way.is_tried_from_mates_address;
+      if (!AnswersBothMachines(peer, way)) continue;
+      lacks_trial_ |= peer.relies_on_adoption && !way.has_passed_trial;
+      can_try = may_try;
+      has_new_way |= may_try && !way.is_tried_from_mates_address;
     }
   }
-  const bool may_move_again = now >= ended_at_.front() + kFabricCountsMovesFor;
-  const bool is_due = !IsProven() || (has_new_service_ && may_move_again) || now >= proven_at_ + kBetweenAdoptionTrials;
+  const bool may_move_again = context_.steering.shadows() || now >= ended_at_.front() + kFabricCountsMovesFor;
+  const bool is_due = !IsProven() || (lacks_trial_ && may_move_again) || now >= proven_at_ + kBetweenAdoptionTrials;
   state_ = is_due && can_try && now >= next_trial_at_ ? State::kAsking : State::kIdle;
-  if (!is_due && has_new_way) Begin(State::kDryRun);
+  if (state_ == State::kIdle && has_new_way && evidence_ == Evidence::kSound) Begin(State::kDryRun);
 }
 
 void AdoptionCheck::Begin(State state) {
@@ -158,7 +159,10 @@ void AdoptionCheck::OnAnswer(const sctp::Prober::Answer& answer, bool is_direct)
   const auto peer = table_.peers.find(found->first.first);
   PeerTable::Way* const way = peer != table_.peers.end() ? peer->second.WayTo(answer.remote) : nullptr;
   if (way != nullptr) way->is_tried_from_mates_address = true;
-  if (way != nullptr && state_ == State::kOnTrial) tried_services_.insert(peer->second.service);
+  if (way != nullptr && state_ == State::kOnTrial) {
+    way->has_passed_trial = true;
+    tried_services_.insert(peer->second.service);
+  }
   was_answered_ = true;
   questions_.erase(found);
 }
@@ -199,10 +203,7 @@ pair::Finding AdoptionCheck::finding() const {
   // A command that has asked for a trial waits while this is a flaw. Otherwise it must not bar planned work.
   const bool is_awaited = HasTrials() && owes_trial_ && context_.watch.AwakeSince(requested_at_) < kPromisedStall;
   if (evidence_ == Evidence::kFailed) return {kFailed, age, kAdoptionProofLasts};
-  return {IsProven() && !has_new_service_ ? kPassed
-          : is_awaited                    ? kUntested
-                                          : kNothingToTest,
-          age, kAdoptionProofLasts};
+  return {IsProven() && !lacks_trial_ ? kPassed : is_awaited ? kUntested : kNothingToTest, age, kAdoptionProofLasts};
 }
 
 void WayInCheck::Step(bool may_try, Duration round_trip) {
@@ -237,6 +238,7 @@ void WayInCheck::EndTrial(bool has_passed) {
   searched_at_ = table_.came_in_since;
   has_failed_ = !has_passed;
   if (has_failed_) believed_since_ = table_.came_in_since;
+  if (has_failed_) table_.OnWayInFailed();
   next_trial_at_ = context_.watch.awake() + (has_passed ? kShortPauseOfTrials : kLeastPauseOfTrials);
 }
 
@@ -251,13 +253,15 @@ bool WayInCheck::is_proven() const {
 
 pair::Finding WayInCheck::finding() const {
   using enum pair::Result;
-  if (proven_at() == kNeverAwake || !context_.mate.alive()) return {};
-  const Duration age = context_.watch.AwakeSince(proven_at());
+  if (!context_.mate.alive()) return {};
+  const Duration age = context_.watch.AwakeSince(std::min(proven_at(), context_.watch.awake()));
+  if (table_.found().has_failed_way_in && MayBorrowAddress(context_)) return {kFailed, age, kWayInProofLasts};
+  if (proven_at() == kNeverAwake) return {};
   if (is_proven()) return {kPassed, age, kWayInProofLasts};
   // A new peer's way is untested until its first trial is over. That is a caveat, and no reason to doubt a sound pair.
   if (protected_at_ > believed_since_ && context_.watch.AwakeSince(protected_at_) < kFirstTrialIsOverIn)
     return {kNothingToTest, age, kWayInProofLasts};
-  return {!MayBorrowAddress(context_) ? kNothingToTest : has_failed_ ? kFailed : kUntested, age, kWayInProofLasts};
+  return {MayBorrowAddress(context_) ? kUntested : kNothingToTest, age, kWayInProofLasts};
 }
 
 }  // namespace hitless::health

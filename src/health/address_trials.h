@@ -21,10 +21,10 @@ inline bool MayBorrowAddress(const Context& context) {
 // straight here. A probe that goes unanswered is repeated beside one from its own address. So a peer that has just gone
 // counts against nothing.
 //
-// A trial moves live traffic, so it is made rarely, and for new services three times in three minutes. A peer that
-// comes in between gets a *dry run*: the same probes with nothing moved, whose answers the mate passes on. That tests
-// only the way out, so its failure calls for a trial. The peers that take only one of the addresses are left to
-// WayInCheck.
+// A trial moves live traffic, so it is made rarely. A new service calls for one, and so does a new peer that relies on
+// adoption, but only three times in three minutes. Until its turn the check has not passed. Any new peer gets a *dry
+// run* meanwhile: the same probes with nothing moved, whose answers the mate passes on. That tests only the way out, so
+// its failure calls for a trial. The peers that take only one of the addresses are left to WayInCheck.
 class AdoptionCheck {
  public:
   AdoptionCheck(const Context& context, sctp::Prober& prober)
@@ -70,8 +70,8 @@ class AdoptionCheck {
   AwakeTime stepped_at_ = kLongAgoAwake;
 
   AwakeTime looked_at_ = kLongAgoAwake;
-  bool is_needed_ = false;  // Some peer takes both addresses.
-  bool has_new_service_ = false;
+  bool is_needed_ = false;                  // Some peer takes both addresses.
+  bool lacks_trial_ = false;                // some service, or some way of a peer that relies on adoption
   std::set<sctp::Service> tried_services_;  // by any trial
 
   Evidence evidence_ = Evidence::kSound;

@@ -49,10 +49,6 @@ void LossComparison::Note(Side side, const pair::LossCounts& counts) {
   if (lost > 0 && Hurries(machine)) machine.lost_in_hurry_at = watch_.awake();
   if (lost > 0) machine.may_hurry = watch_.AwakeSince(machine.lost_in_hurry_at) > kHurryCausesLossFor;
   machine.answers = lost > 0 ? 0 : machine.answers + answered;
-  if (answered > 0 && IsMending(machine)) {
-    machine.owed_answers -= std::min(machine.owed_answers, answered);
-    machine.tested_at = watch_.awake();
-  }
   if (lost > 0) NoteMiss(side);
   const bool begins_spell = lost > 0 && watch_.AwakeSince(machine.spell_began_at) >= 100ms;
   if (begins_spell) machine.spell_began_at = watch_.awake();
@@ -71,6 +67,13 @@ void LossComparison::NoteCut(Side side, bool by_size) {
   machine.owed_answers = kAnswersAfterCut;
   machine.is_cut_by_size |= by_size;
   if (by_size) machine.answers = 0;
+}
+
+void LossComparison::NoteAnswerOfMissedPeer(Side side) {
+  Machine& machine = machines_[Index(side)];
+  if (!IsMending(machine)) return;
+  machine.tested_at = watch_.awake();
+  --machine.owed_answers;
 }
 
 void LossComparison::NoteMiss(Side side) {

@@ -23,7 +23,7 @@ enum class Loss : uint8_t {
 // favour of the mate.
 //
 // Heavy loss can pass for a cut, or for the loss of only the large packets, and one lucky answer would end either. So
-// no blame ends without a run of answers.
+// no blame ends without a run of answers from the peers that were missed.
 class LossComparison {
  public:
   explicit LossComparison(const pair::Watch& watch) : watch_(watch) {}
@@ -32,6 +32,7 @@ class LossComparison {
   // Again and again, while that machine misses some peers or all. `by_size`: small packets pass to most of them.
   void NoteCut(Side side, bool by_size = false);
   void NoteMiss(Side side);  // a round that the mate's have not shared, though it may be part of a cut
+  void NoteAnswerOfMissedPeer(Side side);
   void Step();
   void Forget() { machines_ = {}; }  // The next counts may be those of another process.
   // The former primary found it heavy, and this node may have heard of one loss less.

@@ -49,8 +49,7 @@ int CountLostNetworks(const sctp::AssociationStatus& association, Side side) {
 std::string_view RemedyFor(const sctp::AssociationStatus& association, const pair::Config& pair) {
   if (pair.single) return kAddMachine;
   const bool declared = association.peer_failover > 0s;
-  const bool probe_would_do =
-      association.offers_set_primary || (declared && association.peer_failover < kPromisedStall);
+  const bool probe_would_do = IsSteeredWithoutAdoption(association.offers_set_primary, association.peer_failover);
   if (probe_would_do && !(association.reached[0] && association.reached[1])) return kAwaitProbe;
   return declared ? kShortenTimers : kSteer;
 }

@@ -21,6 +21,11 @@ struct Outlook {
   bool exposed() const { return stall > kPromisedStall; }
 };
 
+// By a Set-Primary, or by the timers that the operator has declared, once the peer has reached both machines.
+constexpr bool IsSteeredWithoutAdoption(bool offers_set_primary, Duration peer_failover) {
+  return offers_set_primary || (peer_failover > 0s && peer_failover < kPromisedStall);
+}
+
 // Only a primary judges, so `pair` is the primary's. `now` is in Unix time.
 Outlook OutlookAt(Duration now, const sctp::AssociationStatus& association, const pair::Config& pair,
                   const pair::Settings& mates, const Verdict& verdict);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/promise.h"
+#include "health/outlook.h"
 #include "sctp/multihoming/routes.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
@@ -59,6 +60,7 @@ void PeerProbes::Step(const sctp::Store& store, State state) {
     next_place_ = 0;
     stepped_at_ = kLongAgoAwake;
     mates_count_ = context_.mate.node_status().samples.count;
+    table_.own_addresses = context_.config.sctp.addresses[Index(self())];
     table_.OnPaired();
   }
   is_hurried_ |= state != former;
@@ -170,6 +172,7 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   const bool is_leg = tcb.connect_context != 0 && context_.config.sctp.pools.contains(tcb.application);
   peer.is_backend = is_leg && (peer.is_backend || peer.seen_in_pass != pass_);
   has_met_others_than_backends_ |= !is_leg;
+  peer.relies_on_adoption |= !IsSteeredWithoutAdoption(tcb.steering.offered, tcb.group.peer_failover);
   peer.name = sctp::NameOfPeer(tcb);
   peer.seen_in_pass = pass_;
   peer.seen_at = context_.watch.awake();
@@ -215,7 +218,8 @@ void PeerProbes::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
   const auto expected = sctp::RoutesThatShouldWork(context_.config.sctp, from, tcb);
   const auto routes = expected.empty() ? sctp::RoutesToProbe(context_.config.sctp, from, tcb) : expected;
   for (Way& way : peer.ways) {
-    if (std::ranges::count(routes, way.remote, &sctp::Route::remote) > 0) way.routes.clear();
+    way.is_in_use = std::ranges::count(routes, way.remote, &sctp::Route::remote) > 0;
+    if (way.is_in_use) way.routes.clear();
     if (tcb.addresses.IndexOf(way.remote)) way.listed_at = now;
   }
   std::erase_if(peer.ways, [&](const Way& way) {

@@ -1,5 +1,7 @@
 #include "health/peer_table.h"
 
+#include "sctp/types/addresses.h"
+
 namespace hitless::health {
 namespace {
 
@@ -66,7 +68,7 @@ uint32_t PeerTable::KeyOf(const IpAddress& name, const sctp::Service& service) {
   const uint32_t floating = service.floats_on ? 1 + Index(*service.floats_on) : 0;
   const uint32_t number = uint32_t{service.port} << 8 | floating << 1 | (service.transport == sctp::Transport::kIp);
   constexpr uint32_t kSpread = 0x9e3779b1;
-  return std::max(Crc32c(name.bytes()) + number * kSpread, 1U);
+  return std::max(Crc32c(name.bytes()) + (number + service.dialled_from * kSpread) * kSpread, 1U);
 }
 
 void PeerTable::Note(Side side, const pair::Sample& sample) {
@@ -105,10 +107,11 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   // A peer that has forgotten the association ignores both addresses, whether or not it has a wall.
   if (peer.wall == Wall::kAbsent && peer.any.rows[0].IsSilentToBoth()) peer.wall = Wall::kUnknown;
   if (&row == &peer.any.rows[0] && peer.wall == Wall::kPresent && peer.unheard) JudgeHolder(peer, side, loss, now);
-  if (sample.way == 0 && row.DoesWorse(side) && MayBlame(peer, side)) {
-    ++rounds_missed_[Index(side)];
+  if (row.DoesWorse(side) && MayBlame(peer, side)) {
+    rounds_missed_[Index(side)] += sample.way == 0 ? 1 : 0;
     loss.NoteMiss(side);
   }
+  if (sample.way == 0 && outcome == Outcome::kAnswered && WasMissed(peer, side)) loss.NoteAnswerOfMissedPeer(side);
   for (const Side each : kSides) {
     if (MayBlame(peer, each) && now >= row.returned_at + kTimeToFindNeighbour)
       row.BlameAfter(kRoundsToBlame, each, now);
@@ -117,6 +120,10 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
     const Duration earned = 3 * kPauseIfReliedOn / 2;  // Mostly two rows of a peer earn that.
     peer.relied_on_until = std::min(std::max(peer.relied_on_until, now + 2s) + earned, now + kLongestReliance);
   }
+}
+
+bool PeerTable::WasMissed(const Peer& peer, Side side) const {
+  return watch_.AwakeSince(std::max(peer.blamed_at, cut_off_at_[Index(side)])) < pair::kEvidenceLasts;
 }
 
 void PeerTable::NoteWall(Peer& peer) {
@@ -181,6 +188,9 @@ void PeerTable::Step(bool knows_all_peers) {
 // No call depends on a peer that has no association and answers nobody. What it has shown counts again if it returns.
 void PeerTable::Judge(Peer& peer) {
   peer.pause.reset();
+  peer.has_failed_way_in &=
+      peer.is_required ? CameInAt(peer) < came_in_since : watch_.AwakeSince(peer.seen_at) < pair::kEvidenceLasts;
+  survey_.has_failed_way_in |= peer.has_failed_way_in;
   if (!peer.is_required && watch_.AwakeSince(peer.answered_at) >= pair::kPeerIsDeadAfter * slowdown()) return;
   Judge(peer, peer.any.rows[0], peer.is_required);
   Judge(peer, peer.any.rows[1], /*is_required=*/false);
@@ -255,6 +265,8 @@ void PeerTable::Judge(Peer& peer, Row& row, bool is_required) {
     const bool is_open = !is_settled && (MayBlame(peer, side) || !row.Doubts(side, now));
     if (now < peer.disputed_until && (retries || (row.DoesWorse(side) && is_open))) hurry(kPauseInDispute);
   }
+  const auto is_mending = [&](Side side) { return loss.IsMending(side) && !found_.machines[Index(side)].misses_peers; };
+  if (now < peer.blamed_at + pair::kEvidenceLasts && std::ranges::any_of(kSides, is_mending)) hurry(kPauseInDispute);
   if (now < peer.relied_on_until) hurry(kPauseIfReliedOn);
   if (is_settled) hurry(kPauseOnceBlamed);
   if (is_settled) peer.blamed_at = now;
@@ -293,7 +305,15 @@ void PeerTable::JudgeNetwork(const Peer& peer, const Way& way) {
   const bool is_dead = row.IsSilentToBoth() && std::min(row.failures(Side::kA), row.failures(Side::kB)) > kQuickRetries;
   if (is_dead && !lives) return;
   for (const sctp::Route& route : way.routes)
-    survey_.network_is_down.try_emplace(route.local, true).first->second &= is_dead;
+    survey_.network_is_down.try_emplace(OwnAddressBeside(route.local), true).first->second &= is_dead;
+}
+
+// A peer with a wall is probed from the mate's address, but is on the same network as the others.
+IpAddress PeerTable::OwnAddressBeside(const IpAddress& local) const {
+  const auto nearness = [&](const IpAddress& own) {
+    return own.family() == local.family() ? sctp::CommonPrefixLength(own, local) : -1;
+  };
+  return own_addresses.empty() ? local : std::ranges::max(own_addresses, {}, nearness);
 }
 
 bool PeerTable::HasLostNetwork() const {
@@ -318,10 +338,15 @@ AwakeTime PeerTable::CameInAt(const Peer& peer) const {
   if (!peer.is_required || !peer.Shuns(self_)) return oldest;
   for (const Way& way : peer.ways) {
     const std::optional<Outcome> mates = SettledOutcome(peer, way, Other(self_));
-    if (!way.should_work || mates == Outcome::kSilent) continue;
+    if (!way.should_work || !way.is_in_use || mates == Outcome::kSilent) continue;
     oldest = std::min(oldest, mates == Outcome::kOnlySmall ? way.any_came_in_at : way.came_in_at);
   }
   return oldest;
+}
+
+void PeerTable::OnWayInFailed() {
+  for (auto& [key, peer] : peers) peer.has_failed_way_in |= CameInAt(peer) < came_in_since;
+  found_.has_failed_way_in = true;
 }
 
 pair::PeerReach PeerTable::of(Side side) const {

@@ -44,6 +44,7 @@ class PeerTable {
     IpAddress remote;
     std::vector<sctp::Route> routes;  // Any of them will do.
     bool should_work = false;         // Otherwise it counts only towards its peer.
+    bool is_in_use = true;            // by the association that was last probed, and not only by an earlier one
     AwakeTime listed_at;              // by an association
     std::array<Row, 2> rows;          // on an association, and stateless
     // Since when this machine has been blamed for passing only small packets.
@@ -51,6 +52,7 @@ class PeerTable {
     // When an answer to the mate's address last came straight to this machine: one of any size, and a full-size one.
     AwakeTime any_came_in_at = kLongAgoAwake, came_in_at = kLongAgoAwake;
     bool is_tried_from_mates_address = false;  // see AdoptionCheck
+    bool has_passed_trial = false;             // and not just a dry run
   };
   struct Peer : sctp::Prober::Target {
     Way* WayTo(const IpAddress& remote);
@@ -79,7 +81,10 @@ class PeerTable {
     ProbeTally from_mates_address;            // for finding that out
     int holder_had_failed = 0;  // so many rounds in a row, when the machine that it shuns was first answered
 
-    bool is_backend = false;  // It has only associations that a pool has dialled.
+    bool has_failed_way_in = false;  // in the last trial that it took part in: see WayInCheck
+    bool is_backend = false;         // It has only associations that a pool has dialled.
+    // Nothing but a moved address is known to steer one of its associations in time.
+    bool relies_on_adoption = false;
 
     uint64_t reassured_in_pass = 0;
     AwakeTime reassured_at = kLongAgoAwake;  // when that began
@@ -112,6 +117,7 @@ class PeerTable {
     bool is_shunned = false;             // Some peer takes only the mate's address.
     bool lags_behind_holder = false;     // One of those answers the mate better than this machine.
     AwakeTime came_in_at = kNeverAwake;  // the oldest, of the live ways that shun this machine
+    bool has_failed_way_in = false;      // Some peer has, though it may be between two associations.
     bool awaits_mate = false;            // to know what size of answer one of those should bring
     // Of the peers that shun this machine and that the mate fails to reach, the latest answer to either.
     AwakeTime lost_peer_answered_at = kLongAgoAwake;
@@ -167,11 +173,13 @@ class PeerTable {
   bool MissesNetwork() const;
   bool SuspectsWall(const Peer& peer) const;
   AwakeTime CameInAt(const Peer& peer) const;  // as in Survey
+  void OnWayInFailed();
   // With very many peers, everything takes so many times as long.
   int64_t slowdown() const { return 1 + static_cast<int64_t>(peers.size() / kPeersPerStep); }
 
   std::map<uint32_t, Peer> peers;         // by their keys
   bool has_others_than_backends = false;  // with associations
+  std::vector<IpAddress> own_addresses;
   Comparison anybody;
   LossComparison loss;
   std::array<AwakeTime, 2> answered_at{kLongAgoAwake, kLongAgoAwake};  // by Side
@@ -182,9 +190,11 @@ class PeerTable {
 
  private:
   bool WasAnsweredLately() const { return watch_.AwakeSince(std::ranges::max(answered_at)) < pair::kPeerIsDeadAfter; }
+  bool WasMissed(const Peer& peer, Side side) const;  // lately, alone or with all the others
   void Judge(Peer& peer);
   void Judge(Peer& peer, Row& row, bool is_required);
   void JudgeNetwork(const Peer& peer, const Way& way);
+  IpAddress OwnAddressBeside(const IpAddress& local) const;
   void FollowBlame(const Peer& peer, Way& way);
 
   const Side self_;

@@ -89,7 +89,9 @@ void Steering::StepPrimary(bool linked, const Probed& probed) {
   if (!lends_) needed_mate_address_at_ = watch_.awake();
   const Side other = Other(config_.side);
   // We may never have let go of it, but the peers have heard the mate's claim.
-  if (lent && !lends_) changed_[Index(other)] = true;
+  // It may also have made one since, before it heard that we had taken the address back.
+  const bool mate_has_let_go = std::exchange(mate_held_its_own_, mate.holds_own_address) && !mate.holds_own_address;
+  if (!lends_ && (lent || mate_has_let_go)) changed_[Index(other)] = true;
   // A mate that returns may have woken as the lone primary that it once was, and claimed our address for a moment.
   if (!std::exchange(was_linked_, linked) && linked) changed_[Index(config_.side)] = true;
   if (Holds(other) && !mate.holds_own_address) needed_mate_address_at_ = watch_.awake();

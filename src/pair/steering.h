@@ -76,6 +76,7 @@ class Steering {
   HoldDown hold_down_{config_, watch_};
   Loan loan_{watch_, mate_};
   bool mate_held_ours_ = false;
+  bool mate_held_its_own_ = false;
   bool was_linked_ = false;
   AwakeTime linked_at_ = kLongAgoAwake;
   AwakeTime needed_mate_address_at_ = kLongAgoAwake;

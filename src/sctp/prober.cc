@@ -40,6 +40,7 @@ Service Service::Of(const Config& config, const Tcb& tcb) {
   };
   const bool is_dialled = tcb.connect_context != 0 || std::ranges::any_of(config.dials, has_opened_it);
   Service service{is_dialled ? identity.peer_port : identity.local_port, identity.transport};
+  if (is_dialled && tcb.connect_context == 0) service.dialled_from = identity.local_port;
   for (const Side side : kSides) {
     const auto is_of_side = [&](const IpAddress& ours) { return SideOf(config, ours) == side; };
     if (std::ranges::all_of(tcb.local_addresses, is_of_side)) service.floats_on = side;

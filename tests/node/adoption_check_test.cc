@@ -16,7 +16,8 @@ using Probe = ProbedPair::Probe;
 // The parameter is the machine at fault.
 class MatesAddress : public testing::TestWithParam<Side> {
  protected:
-  MatesAddress() {
+  explicit MatesAddress(const std::function<void(sctp::Config&)>& configure = nullptr)
+      : site_(0, /*adoption=*/true, std::nullopt, configure) {
     site_.pair.reaches_mate = [](Side, size_t) { return true; };
     site_.follows_announcements = true;
     site_.on_tick = [this] {
@@ -56,13 +57,21 @@ class MatesAddress : public testing::TestWithParam<Side> {
     EXPECT_TRUE(site_.verdict().AllowsStopping(GetParam()));
   }
 
-  ProbedPair site_{0, /*adoption=*/true};
+  ProbedPair site_;
   std::array<int, 2> trials_{};  // by the Side that has made them
   std::array<bool, 2> was_lent_{};
 };
 INSTANTIATE_TEST_SUITE_P(, MatesAddress, testing::ValuesIn(kSides));
 
-TEST_P(MatesAddress, IsTriedOnceOnASoundPairThoughMorePeersCome) {
+// Their own timers would take them to the survivor's address.
+class MatesAddressWithQuickPeers : public MatesAddress {
+ protected:
+  MatesAddressWithQuickPeers()
+      : MatesAddress([](sctp::Config& config) { config.listeners.front().group.peer_failover = 1s; }) {}
+};
+INSTANTIATE_TEST_SUITE_P(, MatesAddressWithQuickPeers, testing::ValuesIn(kSides));
+
+TEST_P(MatesAddressWithQuickPeers, IsTriedOnceOnASoundPairThoughMorePeersCome) {
   for (int peer = 0; peer < 5; ++peer) {
     AddPeers(1);
     EXPECT_FALSE(site_.Ever([&] { return !site_.verdict().is_redundant(); }, 3s)) << site_.verdict().WhyUnprotected();
@@ -95,6 +104,34 @@ TEST_P(MatesAddress, WayOutToAPeerThatComesAfterTheTrialIsTestedToo) {
   AddPeers(1);
   site_.Run(2s);
   ExpectFailure();
+}
+
+TEST_P(MatesAddress, WayInFromAPeerThatComesAfterTheTrialIsTestedBeforeThePairIsCalledProtected) {
+  site_.is_answered = [this](const Probe& probe) {
+    return probe.peer == 0 || probe.address == GetParam() ||
+           site_.pair.announced_by[Index(probe.address)] != GetParam();
+  };
+  AddPeers(1);
+  site_.Run(5s);
+  ASSERT_EQ(site_.verdict().Word(), "protected");
+  AddPeers(1);
+  site_.Run(300ms);
+  EXPECT_FALSE(Says("protected", 5s));
+  ExpectFailure();
+}
+
+TEST_P(MatesAddress, IsTriedForNewPeersOnlyAsOftenAsAFabricAllows) {
+  site_.pair.tick = 8ms;
+  for (int peer = 0; peer < 5; ++peer) {
+    AddPeers(1);
+    EXPECT_FALSE(site_.Ever([&] { return !site_.verdict().is_redundant(); }, 2s)) << site_.verdict().WhyUnprotected();
+    EXPECT_EQ(site_.verdict().Word(), peer < 3 ? "protected" : "partly-protected");
+  }
+  site_.Run(150s);
+  EXPECT_THAT(trials_, testing::Each(3));
+  site_.Run(15s);
+  EXPECT_THAT(trials_, testing::Each(4));
+  EXPECT_EQ(site_.verdict().Word(), "protected");
 }
 
 TEST_P(MatesAddress, OperatorsRequestShowsANewFaultAndItsRepairAtOnce) {

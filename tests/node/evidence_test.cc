@@ -99,6 +99,31 @@ TEST(ManyNewPorts, MoveAnAddressOnlyAsOftenAsAFabricAllows) {
   EXPECT_TRUE(site.Ever([&] { return site.verdict().Word() == "protected"; }, 2s));
 }
 
+TEST(FloatingAddressThatTheStandbyDrops, StaysAFailureWhileItsPeerIsBetweenAssociations) {
+  EvidenceSite site({.first_floats_on = Side::kA});
+  site.is_answered = [&](const Probe& probe) { return site.receiver(probe) == Side::kA; };
+  site.AddPeer(Side::kA);
+  ASSERT_TRUE(site.Ever([&] { return site.verdict().Fails(Side::kB, pair::Check::kWayIn); }, 5s));
+  site.AbortFirstPeer();
+  EXPECT_FALSE(site.Ever([&] { return !site.verdict().is_unprotected(); }, 5s));
+  EXPECT_TRUE(site.Ever([&] { return site.verdict().is_redundant(); }, 6s)) << site.verdict().WhyUnprotected();
+}
+
+TEST(TwoDialsOfOnePeer, AreEachAServiceOfTheirOwn) {
+  sctp::Config config;
+  sctp::Tcb one(sctp::Image{}), other(sctp::Image{});
+  one.identity.peer_port = other.identity.peer_port = kSecondPort;
+  one.identity.local_port = 6000;
+  other.identity.local_port = 6001;
+  config.dials.push_back({.addresses = {sctp::NameOfPeer(one)}, .port = kSecondPort});
+  const auto key_of = [&](const sctp::Tcb& tcb) {
+    return health::PeerTable::KeyOf(sctp::NameOfPeer(tcb), sctp::Service::Of(config, tcb));
+  };
+  EXPECT_NE(key_of(one), key_of(other));
+  one.connect_context = other.connect_context = 1;
+  EXPECT_EQ(key_of(one), key_of(other)) << "an application's own dials take any port";
+}
+
 TEST(PeerOnTwoFloatingAddresses, IsProtectedAndItsPrimaryGivesWayAtACut) {
   EvidenceSite site({Side::kA, Side::kB});
   site.AddPeer(Side::kA);

@@ -62,8 +62,7 @@ TEST_F(PortThatLosesThreeInFour, StaysBlamedForLossOnceThatIsNamed) {
   });
 }
 
-// Fails with: called protected again
-TEST(WayToOnePeerThatLosesThreeInFour, KnownBugIsNotCalledSoundForOneLuckyAnswer) {
+TEST(WayToOnePeerThatLosesThreeInFour, IsNotCalledSoundForOneLuckyAnswer) {
   ProbedPair site(8);
   std::mt19937 dice;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is to be the same
   const auto is_protected = [&] { return site.verdict().is_redundant(); };

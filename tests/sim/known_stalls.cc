@@ -1,5 +1,6 @@
 #include "known_stalls.h"
 
+#include "late_packets.h"
 #include "long_queues.h"
 #include "site/gateway.h"
 
@@ -361,6 +362,7 @@ const std::map<std::string, KnownStall>& KnownStalls() {
       {"rejoin-in-a-storm", {PrepareStormOnAThinLink, RestartPrimary}},
       {"power-cut-in-a-storm", {PrepareWorstStorm, CutPowerAtAnyMoment}},
       {"hiccup", {PreparePeak, TakeAThirdOfTheProcessor}},
+      {"late-packets", {PrepareLatePackets, DeposePrimariesWhosePacketsComeLate}},
       {"large-commit", {PrepareLargeCommit, CommitAtOnce}},
   };
   stalls.merge(LongQueues());

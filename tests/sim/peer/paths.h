@@ -20,6 +20,7 @@ enum class Wall : uint8_t {
 struct PeerProfile {
   std::vector<IpAddress> addresses;
   uint16_t port = 0;
+  uint16_t service_port = 0;  // that it dials; zero for the first listener's
   bool over_udp = true;
   bool listens = false;
   uint16_t streams = 4;

@@ -42,6 +42,7 @@ enum class Class : uint8_t {
   kUnasked,    // drawn as kVerdicts, but no operator asks for a trial; only on request
   kGuards,     // drawn as kVerdicts, with faults that other applications or a lax check could hide; only on request
   kPutBack,    // drawn as kRollback, with an arbiter that is put back whoever runs; only on request
+  kSites,      // drawn as kSingle, with any listeners, addresses, NATs and firewalls: see drawn_site.h; only on request
   kProxy,      // drawn as kSingle, kNoisy or kMultiple, with a proxy for the application; only on request
 };
 
@@ -102,6 +103,7 @@ struct Plan {
   bool rejoins = false;
   bool half_cuts = false;
   bool has_latent_fault = false;
+  bool has_drawn_site = false;
   bool asks_for_trials = true;  // just after that fault
   bool chokes_link = false;
   bool hides_fault = false;

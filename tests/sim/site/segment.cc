@@ -26,6 +26,13 @@ bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* 
   return IsOn(signaling_, machine.side(), network) && std::ranges::none_of(cuts_, stops);
 }
 
+bool Segment::FirewallDrops(const Machine& machine, bool inbound, const sctp::Route& route, ByteView packet) const {
+  Reader header(packet);
+  const uint16_t source = header.U16(), destination = header.U16();
+  return firewall_drops &&
+         firewall_drops({machine, inbound, route, inbound ? destination : source, inbound ? source : destination});
+}
+
 bool Segment::CarriesBroadcast(const Machine& from, const Machine& to) const {
   for (size_t network = 0; network < kMostNetworks; ++network) {
     if (Passes(from, network, nullptr, /*inbound=*/false) && Passes(to, network, nullptr, /*inbound=*/true))
@@ -70,6 +77,7 @@ void Segment::Deliver(const PeerProfile& peer, const IpAddress& to, const Packet
     fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=, this] {
       const bool receives = machine->holds_addresses[Index(addresses)] || run_.now() < lingers_until;
       if (!machine->gateway() || !(shadowing || receives)) return;
+      if (FirewallDrops(*machine, /*inbound=*/true, route, bytes)) return;
       if (machine->firewall && !machine->firewall->LetsIn(route.local, port, *Packet::Parse(bytes))) {
         return run_.Count("wall: stopped a packet to a gateway");
       }
@@ -81,6 +89,7 @@ void Segment::Deliver(const PeerProfile& peer, const IpAddress& to, const Packet
 void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   if (!machine.FenceIsOpen()) return run_.Count("fence: stopped a packet");
   const sctp::Route& route = datagram.route;
+  if (FirewallDrops(machine, /*inbound=*/false, route, datagram.packet)) return;
   if (sctp::SideOf(machine.config.sctp, route.remote)) return ToMate(machine, datagram);
   // The sockets can send from any service address, but without adoption only a probe is meant to.
   if (!machine.holds_addresses[Index(SideOf(route.local))] && !machine.config.pair.adoption &&
@@ -88,26 +97,26 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
     return run_.Count("kernel: source address not held");
   const auto has_address = [&](const Remote* peer) {
     const auto& addresses = peer->profile().addresses;
-    return std::find(addresses.begin(), addresses.end(), route.remote) != addresses.end();
+    return std::find(addresses.begin(), addresses.end(), route.remote) != addresses.end() &&
+           peer->profile().over_udp == (route.transport == sctp::Transport::kUdp);
   };
   const uint16_t port = Reader(datagram.packet.subspan(2)).U16();
   auto found = std::ranges::find_if(
       peers_, [&](const Remote* peer) { return has_address(peer) && peer->profile().port == port; });
   if (found == peers_.end()) found = std::ranges::find_if(peers_, has_address);  // An idle peer is probed at port 9.
-  run_.Require(found != peers_.end(), "a packet went to {}, which is no peer", route.remote.ToString());
-  const bool over_udp = (*found)->profile().over_udp;
-  run_.Require(
-      over_udp == (route.transport == sctp::Transport::kUdp) && (!over_udp || route.remote_udp_port == kUdpPort),
-      "a packet went by the wrong transport");
+  run_.Require(found != peers_.end(), "a packet went to {}, which is no peer on that transport",
+               route.remote.ToString());
+  run_.Require(!(*found)->profile().over_udp || route.remote_udp_port == kUdpPort, "a packet went to the wrong port");
   if (machine.firewall)
     machine.firewall->OnSent(route.local, (*found)->profile().port, *Packet::Parse(datagram.packet));
   // The kernel chooses the network by the destination, whatever the source.
   if (!Passes(machine, NetworkOf(route.remote), &(*found)->profile(), /*inbound=*/false, datagram.packet.size()))
     return;
   if (first_loss_ > 0 && LosesFirst(Packet::Parse(datagram.packet).value_or(Packet{}))) return;
-  fabric_.Carry({Wire::kPeers, machine.place, Place::kElsewhere},
-                [this, peer = *found, from = route.local,
-                 bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] { ToPeer(*peer, from, bytes); });
+  Action arrive = [this, peer = *found, from = route.local,
+                   bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] { ToPeer(*peer, from, bytes); };
+  if (const Duration delay = holds_up ? holds_up(machine) : 0s; delay > 0s) return run_.After(delay, std::move(arrive));
+  fabric_.Carry({Wire::kPeers, machine.place, Place::kElsewhere}, std::move(arrive));
 }
 
 void Segment::ToMate(Machine& from, const sctp::Datagram& datagram) {
@@ -121,6 +130,7 @@ void Segment::ToMate(Machine& from, const sctp::Datagram& datagram) {
   if (mate == nullptr || from.holds_addresses[Index(addresses)] ||
       !Passes(from, network, &stranger, /*inbound=*/false, bytes.size()) ||
       !Passes(*mate, network, &stranger, /*inbound=*/true, bytes.size()) ||
+      FirewallDrops(*mate, /*inbound=*/true, route, bytes) ||
       !fabric_.Connects({Wire::kPeers, from.place, Place::kElsewhere}))
     return;
   fabric_.Carry({Wire::kPeers, Place::kElsewhere, mate->place}, [=] {

@@ -41,6 +41,18 @@ class Segment {
   // Returns what mends it.
   Action Begin(Cut cut);
 
+  // A packet as a machine's own firewall sees it.
+  struct Passage {
+    const Machine& machine;
+    bool inbound;
+    sctp::Route route;
+    uint16_t local_port;
+    uint16_t remote_port;
+  };
+  std::function<bool(const Passage&)> firewall_drops;
+  // For how long a packet that this machine sends now is held up, behind its fence.
+  std::function<Duration(const Machine&)> holds_up;
+
  private:
   struct Neighbour {
     Machine* machine = nullptr;
@@ -51,6 +63,7 @@ class Segment {
   // Without a peer: whether the machine is on that network at all.
   bool Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound, size_t size = 0) const;
   bool Answers(const Machine& machine, Side addresses, size_t network) const;
+  bool FirewallDrops(const Machine& machine, bool inbound, const sctp::Route& route, ByteView packet) const;
   void Deliver(const PeerProfile& peer, const IpAddress& to, const Packet& packet);
   void ToPeer(Remote& peer, const IpAddress& from, const Bytes& bytes);
   void ToMate(Machine& from, const sctp::Datagram& datagram);

@@ -8,6 +8,8 @@
 
 **Fix.** A new peer that relies on adoption calls for a trial, as a new port does, and the pair has the caveat `adoption-untested` until then. Such a peer offers no ASCONF and has no declared `peer_failover_ms`. Any other turns to the survivor's own address in time, which the ordinary probes test.
 
+A trial waits until such peers have stopped coming for 0.2 s, and at most 3 s. Without that, a standby that had just rejoined made its trial for the first few peers, and left the rest for 3.5 s.
+
 | option | why not |
 | --- | --- |
 | A trial for every new peer, at once | An EVPN fabric takes an address that moves so often for a duplicate. |

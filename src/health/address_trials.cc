@@ -18,6 +18,9 @@ constexpr Duration kTwoRounds = 100ms;
 // A trial that fails costs the peers a timeout. With RFC 9260's timers they repeat themselves after 1 s and 3 s.
 constexpr Duration kLeastPauseOfTrials = 3500ms;
 constexpr Duration kBetweenLooksAtWays = 100ms;
+// Peers come in crowds, and one trial is to cover a whole crowd.
+constexpr Duration kCrowdEndsAfter = 200ms;
+constexpr Duration kLongestCrowd = 3s;
 constexpr Duration kBetweenQuestions = 4ms;
 constexpr Duration kAskAgainAfter = 8ms;
 constexpr Duration kPatienceAfterMove = 100ms;
@@ -70,6 +73,7 @@ void AdoptionCheck::Look(bool may_try) {
   looked_at_ = now;
   bool has_new_way = false;
   bool can_try = false;
+  size_t untried_ways = 0;
   is_needed_ = lacks_trial_ = false;
   if (context_.steering.is_plain()) return;
   for (const auto& [key, peer] : table_.peers) {
@@ -77,11 +81,15 @@ void AdoptionCheck::Look(bool may_try) {
     lacks_trial_ |= TakesBothAddresses(peer) && !tried_services_.contains(peer.service);
     for (const PeerTable::Way& way : peer.ways) {
       if (!AnswersBothMachines(peer, way)) continue;
-      lacks_trial_ |= peer.relies_on_adoption && !way.has_passed_trial;
+      untried_ways += peer.relies_on_adoption && !way.has_passed_trial ? 1 : 0;
       can_try = may_try;
       has_new_way |= may_try && !way.is_tried_from_mates_address;
     }
   }
+  lacks_trial_ |= untried_ways > 0;
+  if (untried_ways_ == 0) crowd_began_at_ = now;
+  if (untried_ways > std::exchange(untried_ways_, untried_ways) && !owes_trial_)
+    next_trial_at_ = std::max(next_trial_at_, std::min(now + kCrowdEndsAfter, crowd_began_at_ + kLongestCrowd));
   const bool may_move_again = context_.steering.shadows() || now >= ended_at_.front() + kFabricCountsMovesFor;
   const bool is_due = !IsProven() || (lacks_trial_ && may_move_again) || now >= proven_at_ + kBetweenAdoptionTrials;
   state_ = is_due && can_try && now >= next_trial_at_ ? State::kAsking : State::kIdle;

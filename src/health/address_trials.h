@@ -70,9 +70,11 @@ class AdoptionCheck {
   AwakeTime stepped_at_ = kLongAgoAwake;
 
   AwakeTime looked_at_ = kLongAgoAwake;
-  bool is_needed_ = false;                  // Some peer takes both addresses.
-  bool lacks_trial_ = false;                // some service, or some way of a peer that relies on adoption
-  std::set<sctp::Service> tried_services_;  // by any trial
+  bool is_needed_ = false;                    // Some peer takes both addresses.
+  bool lacks_trial_ = false;                  // some service, or some way of a peer that relies on adoption
+  size_t untried_ways_ = 0;                   // of those peers
+  AwakeTime crowd_began_at_ = kLongAgoAwake;  // when there was last none
+  std::set<sctp::Service> tried_services_;    // by any trial
 
   Evidence evidence_ = Evidence::kSound;
   AwakeTime proven_at_ = kLongAgoAwake;

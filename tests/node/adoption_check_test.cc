@@ -120,6 +120,16 @@ TEST_P(MatesAddress, WayInFromAPeerThatComesAfterTheTrialIsTestedBeforeThePairIs
   ExpectFailure();
 }
 
+TEST_P(MatesAddress, IsTriedOnceForACrowdOfNewPeers) {
+  for (int peer = 0; peer < 12; ++peer) {
+    AddPeers(1);
+    site_.Run(40ms);
+  }
+  EXPECT_TRUE(Says("protected", 2s));
+  site_.Run(5s);
+  EXPECT_THAT(trials_, testing::Each(1));
+}
+
 TEST_P(MatesAddress, IsTriedForNewPeersOnlyAsOftenAsAFabricAllows) {
   site_.pair.tick = 8ms;
   for (int peer = 0; peer < 5; ++peer) {

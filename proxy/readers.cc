@@ -56,6 +56,7 @@ void Readers::OnSent(Reader& reader, size_t bytes) {
 void Readers::SetEndHidden(Reader& reader, bool is_hidden) {
   const Second shows_before = clock_.second() + SecondsIn(kDeadLegLingersFor + settings_.dead_after);
   reader.hidden_before = is_hidden ? UINT32_MAX : std::min(reader.hidden_before, shows_before);
+  if (!is_hidden) clock_.RunThrough(reader.hidden_before);
 }
 
 bool Readers::HasFinalWindow(Reader& reader) {

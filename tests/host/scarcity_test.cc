@@ -31,6 +31,9 @@ namespace {
 class FewDescriptors {
  public:
   explicit FewDescriptors(size_t left) {
+    // UndefinedBehaviorSanitizer needs a pipe for its first look at each type, and calls the object invalid without.
+    const std::system_error sample(EMFILE, std::generic_category());
+    EXPECT_EQ(sample.what(), sample.code().message());
     getrlimit(RLIMIT_NOFILE, &before_);
     const rlimit low{256, before_.rlim_max};
     setrlimit(RLIMIT_NOFILE, &low);

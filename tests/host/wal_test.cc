@@ -830,6 +830,14 @@ TEST_F(WalOnAFullDisk, HasTakenTheRoomForItsBacklogBeforehandAndKeepsThatThrough
   EXPECT_TRUE(Live() == (Contents{{1, bytes}}));
 }
 
+TEST_F(WalOnAFullDisk, KeepsItsStockThoughItHasNoBacklogToSave) {
+  Live([&](Wal& wal) {
+    wal.Restock(/*stopping=*/false, 0);
+    AwaitKeeper(wal);
+    EXPECT_EQ(wal.reserve(), kReserve);
+  });
+}
+
 TEST_F(WalOnAFullDisk, LeavesItsReserveToTheSpoolsOfANodeThatStops) {
   Live([&](Wal& wal) {
     wal.Restock(/*stopping=*/true);

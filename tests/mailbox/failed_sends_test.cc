@@ -79,6 +79,17 @@ TEST(ReturnedQueue, IsOneRunThatListsEachSendInOrder) {
   }
 }
 
+// A WAL of version 2 may have such an end.
+TEST(ReturnedQueue, CallsNothingNeverSentIfAnOlderWalMayUndoTheEnd) {
+  Replica replica;
+  replica.Record(sctp::Founded{.next_id = {100}});
+  const AssociationId id = replica.Open();
+  QueueSends(replica, id, 1);
+  replica.Record(sctp::Closed{.id = id, .reason = sctp::CloseReason::kPeerAborted, .may_be_undone = true});
+  EXPECT_EQ(replica.mailboxes.Find("app")->at({2}),
+            Delivery(SendFailed{id, sctp::SendOutcome::kUnknown, {{1}, 1, {Payload(AsBytes("1"))}}}));
+}
+
 TEST(ReturnedQueue, TellsTheOldestSendWhoseNoticeIsNotConsumed) {
   Replica replica;
   replica.Record(sctp::Founded{.next_id = {100}});

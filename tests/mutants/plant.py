@@ -7,6 +7,7 @@
 import argparse
 import os
 import queue
+import re
 import shutil
 import subprocess
 import sys
@@ -86,10 +87,10 @@ class Copy:
 
 
 def _target_of(test):
-    if test.startswith("sim."):
-        return "hitless-sim"
-    has_daemons = test.startswith(("drills/", "disks.")) or test in ("operations", "exec_pair", "daemon", "client")
-    return "programs" if has_daemons else f"{test}_tests"
+    suite = re.split("[./]", test)[0].removesuffix("_in_memory")
+    if suite in ("drills", "disks", "operations", "exec_pair", "daemon"):
+        return "programs"
+    return {"sim": "hitless-sim", "client": "all"}.get(suite, f"{suite}_tests")
 
 
 def _plant(mutants, folder):

@@ -70,7 +70,7 @@ TEST_F(ForgetfulArbiter, MakesNoMachineFoundTheLineageOfItsAbsentMate) {
   Receive(7);
   pair.RunFor(1s);
   pair.arbiter() = earlier;
-  EXPECT_NE(ColdStartOf(Side::kB), forgotten);
+  EXPECT_NE(ColdStartOf(Side::kB).number(), forgotten.number());  // Messages are named by that alone.
   pair.spooled_messages = 0;
   pair.Start(Side::kA);
   pair.RunFor(3s);

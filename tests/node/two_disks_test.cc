@@ -526,6 +526,28 @@ TEST_P(MateThatIsTooOld, IsRefusedWithTheWayToUpgradeAndTheTrafficGoesOn) {
   EXPECT_NE(why.find("nothing before 3.0.0"), std::string::npos);
 }
 
+// The parameter is whether version 2 has resumed the lineage, from a WAL that may have lacked something.
+class LastPrimarysSpool : public TwoDisks, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Resumed, LastPrimarysSpool, testing::Bool());
+
+TEST_P(LastPrimarysSpool, IsExactUnlessItsStateRestsOnAnUnprovenWal) {
+  ASSERT_TRUE(IsSackedWithin(300ms));
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.paused = Side::kA;
+  auto& store = const_cast<sctp::Store&>(pair.node(Side::kA).store());
+  if (GetParam()) {
+    ASSERT_TRUE(store.Apply(sctp::Founded{store.secret(), store.next_id(), /*first_since_wal=*/store.next_id()}));
+  }
+  pair.Start(Side::kB);
+  pair.RunFor(20s);
+  ASSERT_EQ(reason(), pair::Reason::kColdStart);
+  pair.paused.reset();
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.exact_spools, GetParam() ? 0u : 1u);
+}
+
 class OptionalDisks : public TwoDisks {
  protected:
   OptionalDisks() : TwoDisks(/*optional=*/true) {
@@ -548,6 +570,13 @@ TEST_F(OptionalDisks, ThatAreWaivedAreNotResumedAfterATakeoverEither) {
   KillBoth();
   StartBoth(5s);
   EXPECT_EQ(reason(), pair::Reason::kColdStart);
+}
+
+TEST_F(OptionalDisks, ThatAreWaivedStaySoInTheVerySwapOfATakeover) {
+  pair.Kill(Side::kA);
+  for (int step = 0; step < 300 && reason() != pair::Reason::kTakeover; ++step) pair.RunFor(1ms);
+  ASSERT_EQ(reason(), pair::Reason::kTakeover);
+  EXPECT_TRUE(pair.arbiter().record->wal.is_waived());
 }
 
 TEST_F(OptionalDisks, ThatAreBackAreResumedAgain) {

@@ -371,6 +371,23 @@ TEST_F(WalAfterARestoration, IsNotResumedByTheFormerStore) {
   EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
+// That store cannot show what has happened in the other, whatever the two notes agree on.
+TEST_F(WalAfterARestoration, IsNotResumedByTheFormerStoreThoughBothMachinesReturn) {
+  pair.RunFor(2s);
+  pair.arbiter() = former;
+  EXPECT_EQ(RestartPrimary(/*with_mate=*/true), pair::Reason::kColdStart);
+  EXPECT_GE(pair.spooled_messages, 2u);
+}
+
+TEST_F(WalAfterARestoration, UnderOneIdentityIsNotResumedByTheFormerRecord) {
+  pair.arbiter() = {.arbiter = former.arbiter};
+  AwaitRestoration();
+  pair.RunFor(2s);
+  pair.arbiter() = former;
+  EXPECT_EQ(RestartPrimary(/*with_mate=*/true), pair::Reason::kColdStart);
+  EXPECT_GE(pair.spooled_messages, 2u);
+}
+
 // The former store shows no successor to A, though B was one.
 TEST_F(WalAfterARestoration, MakesNoExactSpoolIfTheFormerStoreEndsTheLineage) {
   pair.RunFor(2s);

@@ -129,6 +129,7 @@ add_test(NAME sim.serves_a_bystander_while_holes_fill COMMAND hitless-sim --stal
 foreach(ends peers-abort application-aborts peers-restart peers-vanish)
   add_test(NAME sim.keeps_turns_short_when_${ends} COMMAND hitless-sim --stall ${ends} --seeds 2)
 endforeach()
+add_test(NAME sim.known_bug_standby_applies_many_ends COMMAND hitless-sim --stall late-ends --seeds 8 --known-bug "outlasts its budget")
 add_test(NAME sim.known_bug_end_of_a_huge_queue COMMAND hitless-sim --stall huge-queue --seeds 2 --known-bug "outlasts its budget")
 add_test(NAME sim.control_of_huge-queue COMMAND hitless-sim --stall huge-queue --control --seeds 2)
 add_test(NAME sim.keeps_the_promises_with_shards COMMAND hitless-sim --shards --seeds 200 --reach "shards: forked")

@@ -111,7 +111,7 @@ void WatchBystander(Site& site, Duration longest_wait) {
   }
 }
 
-template <Release kRelease>
+template <Release kRelease, int kLogIsLateByMs = 0>
 void ReleaseLongQueues(Site& site, KnownStall::Variant /*variant*/) {
   site.circumstances.timed = false;
   AwaitStore(site, "the crowd does not connect",
@@ -121,6 +121,7 @@ void ReleaseLongQueues(Site& site, KnownStall::Variant /*variant*/) {
   // The crowd stands for one that is so many times larger.
   for (Machine* machine : site.machines) machine->processor.slowdown = kRelease == Release::kHolesFill ? 20 : 2;
   LetGo(site, kRelease);
+  site.fabric.weather(Wire::kLink).streams_wait_until = site.run.now() + kLogIsLateByMs * 1ms;
   // Half of the time that all the holes take, or what a peer with carrier timers bears.
   WatchBystander(site, kRelease == Release::kHolesFill ? 70ms : 500ms);
   for (Machine* machine : site.machines) machine->processor.slowdown = 0;
@@ -163,6 +164,7 @@ std::map<std::string, KnownStall> LongQueues() {
           {"peers-abort", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersAbort>}},
           {"application-aborts", {PrepareWithoutGathering, ReleaseLongQueues<Release::kApplicationAborts>}},
           {"peers-restart", {PrepareWithoutGathering, ReleaseLongQueues<Release::kPeersRestart>}},
+          {"late-ends", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersRestart, 25>}},
           {"huge-queue", {PrepareOneHugeQueue, EndOneHugeQueue}},
           {"peers-vanish", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersVanish>}}};
 }

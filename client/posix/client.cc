@@ -56,7 +56,7 @@ class SystemRandom : public Random {
 class ThreadedClient : public Client {
  public:
   ThreadedClient(const Options& options, std::unique_ptr<Sockets> sockets, Descriptor bell)
-      : sockets_(std::move(sockets)), core_(options, *sockets_, random_), bell_(std::move(bell)) {
+      : pair_(options.pair), sockets_(std::move(sockets)), core_(options, *sockets_, random_), bell_(std::move(bell)) {
     // Signals are the application's business.
     sigset_t all, before;
     sigfillset(&all);
@@ -152,6 +152,7 @@ class ThreadedClient : public Client {
     const std::lock_guard lock(mutex_);
     return core_.SendQueueOf(association);
   }
+  std::string pair() const override { return pair_; }
   void OpenReserve() override {
     const std::lock_guard lock(mutex_);
     core_.SetReserve(true);
@@ -354,6 +355,7 @@ class ThreadedClient : public Client {
   std::condition_variable readable_;
   std::condition_variable progress_;
   SystemRandom random_;
+  const std::string pair_;
   std::unique_ptr<Sockets> sockets_;
   Core core_;
   Instant wakes_at_ = kLongAgo;  // the thread's

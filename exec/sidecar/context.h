@@ -45,6 +45,7 @@ struct Context {
   const Settings& settings;
   Commons& commons;
   Threads& threads;
+  std::string pair;  // its name
   Counters counters;
   Complaints complaints;
   std::mt19937_64 random{std::random_device()()};

@@ -20,6 +20,7 @@ Stack::Stack(const Settings& settings, const Program& program, Threads& threads,
       commons_file_(commons_file),
       context_(settings, commons, poller, threads, earlier) {
   commons.muted = commons.paused = false;
+  context_.pair = client->pair();
   poller.Watch(client->descriptor(), Poller::Source::kGateway);
   context_.uplink.emplace(std::move(client), context_.receipts.open(), context_.counters,
                           [this](Association& association) { context_.associations.RemoveIfSpent(association); });

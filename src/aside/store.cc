@@ -10,7 +10,8 @@ namespace {
 
 constexpr int kWaitForOthersMs = 2000;
 
-// The pages are of 4 KiB, so the file holds at most 4 GiB. The column `state` is unused.
+// The pages are of 4 KiB, so the file holds at most 4 GiB. The column `state` has the owner, as the text
+// PAIR/APPLICATION. Version 3.0.0 has left a zero there.
 constexpr char kSchema[] = R"(
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
@@ -58,17 +59,17 @@ class Store::Statement {
   sqlite3_stmt* statement_ = nullptr;
 };
 
-Store::Store(std::filesystem::path file, sqlite3* database)
-    : file_(std::move(file)), database_(database, sqlite3_close) {}
+Store::Store(std::filesystem::path file, const Owner& owner, sqlite3* database)
+    : file_(std::move(file)), owner_(owner.pair + '/' + owner.application), database_(database, sqlite3_close) {}
 
 // A failure shows in the first statement.
-absl::StatusOr<Store> Store::Open(const std::filesystem::path& file) {
+absl::StatusOr<Store> Store::Open(const std::filesystem::path& file, const Owner& owner) {
   std::error_code ignored;
   std::filesystem::create_directories(file.parent_path(), ignored);
   if (const int made = open(file.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600); made >= 0) close(made);
   sqlite3* database = nullptr;
   sqlite3_open(file.c_str(), &database);
-  Store store(file, database);
+  Store store(file, owner, database);
   sqlite3_busy_timeout(database, kWaitForOthersMs);
   if (const absl::Status status = store.Execute(kSchema); !status.ok()) return status;
   return store;
@@ -101,10 +102,10 @@ absl::StatusOr<size_t> Store::Change(const char* text, size_t times,
 absl::Status Store::Add(std::span<const Item> items) {
   const auto bind = [&](Statement& statement, size_t i) {
     const Item& item = items[i];
-    statement.Bind(item.name, item.reason, item.time, item.peer_address, item.peer_port, item.local_port, item.stream,
+    statement.Bind(item.name, item.reason, owner_, item.time, item.peer_address, item.peer_port, item.local_port, item.stream,
                    item.payload_protocol, item.unordered, item.payload);
   };
-  return Change("INSERT OR IGNORE INTO messages VALUES (?, ?, 0, ?, ?, ?, ?, ?, ?, ?, ?)", items.size(), bind).status();
+  return Change("INSERT OR IGNORE INTO messages VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", items.size(), bind).status();
 }
 
 absl::StatusOr<size_t> Store::Remove(std::span<const std::string> names) {
@@ -112,9 +113,22 @@ absl::StatusOr<size_t> Store::Remove(std::span<const std::string> names) {
                 [&](Statement& statement, size_t i) { statement.Bind(names[i]); });
 }
 
+absl::StatusOr<std::vector<Store::Owner>> Store::Owners() const {
+  Statement rows(database_.get(), "SELECT DISTINCT state FROM messages WHERE state != 0");
+  std::vector<Owner> owners;
+  int outcome = SQLITE_ROW;
+  while ((outcome = rows.Step()) == SQLITE_ROW) {
+    const auto text = rows.Sequence<std::string>(0);
+    const size_t slash = text.rfind('/');
+    owners.push_back({text.substr(0, slash), text.substr(slash + 1)});
+  }
+  if (outcome != SQLITE_DONE) return Failure();
+  return owners;
+}
+
 absl::Status Store::ForEach(const std::function<void(Item)>& take, int64_t most) const {
-  Statement rows(database_.get(), "SELECT * FROM messages ORDER BY rowid LIMIT ?");
-  rows.Bind(most);
+  Statement rows(database_.get(), "SELECT * FROM messages WHERE state IN (0, ?) ORDER BY rowid LIMIT ?");
+  rows.Bind(owner_, most);
   int outcome = SQLITE_ROW;
   while ((outcome = rows.Step()) == SQLITE_ROW) {
     take({rows.Sequence<std::string>(0), rows.Number<Item::Reason>(1), rows.Number<int64_t>(3),

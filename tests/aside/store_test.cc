@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sqlite3.h>
 
 #include <fstream>
 #include <sstream>
@@ -45,6 +46,19 @@ TEST_F(AsideTest, AMessageThatIsSetAsideAgainIsThereOnce) {
   ASSERT_TRUE(store.Add(two).ok());
   ASSERT_TRUE(store.Remove({&two[0].name, 1}).ok());
   EXPECT_THAT(All(store), ElementsAre(two[1]));
+}
+
+TEST_F(AsideTest, EachOwnerSeesItsOwnMessagesAndThoseOfVersion3) {
+  const auto open_as = [&](const char* pair) { return Store::Open(folder / "app.sqlite", {pair, "app"}).value(); };
+  ASSERT_TRUE(open_as("1").Add(two).ok());
+  EXPECT_EQ(All(open_as("1")), two);
+  EXPECT_TRUE(All(open_as("2")).empty());
+  sqlite3* database = nullptr;
+  sqlite3_open((folder / "app.sqlite").c_str(), &database);
+  sqlite3_exec(database, "UPDATE messages SET state = 0 WHERE name = 'a'", nullptr, nullptr, nullptr);
+  sqlite3_close(database);
+  EXPECT_THAT(All(open_as("2")), ElementsAre(two[1]));
+  EXPECT_EQ(open_as("2").Owners().value().size(), 1);
 }
 
 TEST_F(AsideTest, AnExportSurvivesAWindowsEditor) {

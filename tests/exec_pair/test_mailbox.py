@@ -86,6 +86,19 @@ def test_what_the_pair_does_not_take_waits_in_a_file_and_is_passed_on(lab, run, 
     assert aside.await_payloads(1) == [b"request"]
 
 
+def test_what_waits_in_a_file_is_not_passed_to_another_pair(lab, run, peer, port, name, aside):
+    first = run(ECHO % "say('read'); continue", *BY_CALL)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    with without_gateways(lab):
+        first.crash()
+    options = ["-a", name, "--aside", aside.file, "--pair", "peer", "-g", lab.endpoint("p")]
+    stranger = Program("time.sleep(1.5)", port, options, lab.folder / f"{name}-stranger")
+    stranger.wait(TIMEOUT_S)
+    assert "is the owner" in stranger.log() and b"request".hex() in aside.on_file()
+    assert Aside(name, lab.folder / "p.toml", aside.file).payloads() == []
+
+
 def test_a_message_is_logged_whole_if_it_cannot_be_stored(lab, run, peer, port, aside):
     aside.file.mkdir()
     first = run(ECHO % "say('read'); continue", *BY_CALL)

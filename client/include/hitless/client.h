@@ -111,6 +111,8 @@ class Client {
   virtual void Hurry() {}
   // What the peer has yet to confirm, counted as by SendBufferOf.
   virtual size_t SendQueueOf(Association /*association*/) { return 0; }
+  // Its name, wherever that was found: see Options::pair.
+  virtual std::string pair() const { return {}; }
 };
 
 const char* Describe(Status status);

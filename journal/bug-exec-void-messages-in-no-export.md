@@ -8,8 +8,10 @@ Found by the outside test of the connectors (connect-7). Status: mended.
 
 **Fix.** Such copies form a run of their own, which is never at work. So they are listed at once, stay for 72 hours, and can be dropped.
 
+**A mistake on the way.** The first version sent such blocks with no run. But the library holds only a run's changes while no gateway serves, so a takeover would have lost them. The run is now an even number, which no program's is.
+
 **Rejected.** To set them aside: each restart under load would raise an alert. A mark in the ring's block: the copy would still leave with the ring.
 
-**Cost.** A block of them amid the ring's ends a file early, if they move to the disk. A primary of 3.0.0 lists them too, but drops them only while a program runs.
+**Cost.** A block of them amid the ring's ends a file early, if they move to the disk. A primary of 3.0.0 takes that run for the program's, until it next hears of the real one, within a second.
 
 **Test.** `test_a_void_message_is_in_doubt_while_the_successor_runs_and_until_it_is_dropped`.

@@ -43,7 +43,9 @@ int RunAsideCommand(int count, char** arguments) {
   app.footer("`hitless mailbox` has all the others, and its `import` takes these lines.");
   std::string application, pair, file;
   app.add_option("-a,--application", application, "Whose messages")->type_name("NAME")->envname("HITLESS_APPLICATION");
-  app.add_option("--pair", pair, "Of which pair, if several have them here")->type_name("NAME")->envname("HITLESS_PAIR");
+  app.add_option("--pair", pair, "Of which pair, if several have them here")
+      ->type_name("NAME")
+      ->envname("HITLESS_PAIR");
   app.add_option("--aside", file, "Or the file that `hitless exec` was given for them")
       ->type_name("FILE")
       ->envname("HITLESS_ASIDE");

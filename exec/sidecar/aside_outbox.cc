@@ -42,7 +42,8 @@ void AsideOutbox::Send(Request request) {
 
 aside::Store* AsideOutbox::OpenStore() {
   if (store_) return &*store_;
-  absl::StatusOr<aside::Store> store = aside::Store::Open(context_.settings.aside_file, {context_.pair, context_.settings.gateway.application});
+  absl::StatusOr<aside::Store> store =
+      aside::Store::Open(context_.settings.aside_file, {context_.pair, context_.settings.gateway.application});
   if (!store.ok()) context_.complaints.Add(fmt::format("Cannot use {}.", std::string(store.status().message())));
   return store.ok() ? &store_.emplace(*std::move(store)) : nullptr;
 }

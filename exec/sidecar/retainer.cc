@@ -26,7 +26,9 @@ void AddCopy(Bytes& block, const OpenReads::Stored& read) {
 }  // namespace
 
 Retainer::Retainer(Context& context)
-    : context_(context), withheld_notes_{.run = static_cast<uint32_t>(context.random() | 1)}, last_tick_(context.now) {
+    : context_(context),
+      withheld_notes_{.run = static_cast<uint32_t>(context.random() << 2 | 2)},
+      last_tick_(context.now) {
   BeginRun();
 }
 
@@ -76,7 +78,7 @@ void Retainer::AddWithheld(const OpenReads::Stored& message) {
 // Each block counts only its own, since the operator may have dropped the earlier ones.
 void Retainer::SendWithheld() {
   mailbox::AddToBlock(withheld_, time(nullptr), std::exchange(withheld_notes_, {.run = withheld_notes_.run}));
-  Submit({.block = std::exchange(withheld_, {})});
+  Submit({.run = withheld_notes_.run, .block = std::exchange(withheld_, {})});
 }
 
 // The reads before it have no copies, so they are of another run.
@@ -117,7 +119,7 @@ void Retainer::Submit(const mailbox::Retention& change) {
   PollRoom();
   const uint64_t number = context_.uplink ? context_.uplink->client().SetAside(encoded) : 0;
   if (number != 0) {
-    unanswered_bytes_ += unanswered_.emplace_back(Request{number, encoded.size(), change.run != 0}).bytes;
+    unanswered_bytes_ += unanswered_.emplace_back(Request{number, encoded.size()}).bytes;
   } else {
     lacks_room_ = false;
   }
@@ -129,7 +131,7 @@ void Retainer::PollRoom() {
     const client::Status status = context_.uplink->client().SetAsideOutcome(unanswered_.front().number);
     if (status == client::Status::kTimedOut) break;
     unanswered_bytes_ -= unanswered_.front().bytes;
-    if (unanswered_.front().is_of_run) lacks_room_ = status == client::Status::kQueueFull;
+    lacks_room_ = status == client::Status::kQueueFull;
   }
   if (lacks_room_)
     context_.complaints.Add("The pair has no room for more retained reads, so messages wait until it has.");

@@ -20,7 +20,7 @@ class Retainer {
 
   // `is_in_doubt` if no receipt will come for it. Such a copy may follow an earlier one of the same read.
   void Add(const OpenReads::Stored& read, bool is_in_doubt);
-  // No program will read it, so it is in doubt at once. Such copies are a run of their own, which no Ring releases.
+  // No program will read it, so it is in doubt at once. Such copies have an even run, which is never at work.
   void AddWithheld(const OpenReads::Stored& message);
   void Save();     // It must come before the commit that has those reads.
   void KeepAll();  // The program has lost a process or its place, so its run ends.
@@ -32,7 +32,6 @@ class Retainer {
   struct Request {
     uint64_t number = 0;
     size_t bytes = 0;
-    bool is_of_run = true;  // Only then does its answer say whether there is room.
   };
 
   mailbox::RingSize size() const;

@@ -102,8 +102,8 @@ absl::StatusOr<size_t> Store::Change(const char* text, size_t times,
 absl::Status Store::Add(std::span<const Item> items) {
   const auto bind = [&](Statement& statement, size_t i) {
     const Item& item = items[i];
-    statement.Bind(item.name, item.reason, owner_, item.time, item.peer_address, item.peer_port, item.local_port, item.stream,
-                   item.payload_protocol, item.unordered, item.payload);
+    statement.Bind(item.name, item.reason, owner_, item.time, item.peer_address, item.peer_port, item.local_port,
+                   item.stream, item.payload_protocol, item.unordered, item.payload);
   };
   return Change("INSERT OR IGNORE INTO messages VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", items.size(), bind).status();
 }

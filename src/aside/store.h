@@ -16,8 +16,8 @@ namespace hitless::aside {
 
 // One SQLite file, which several processes may use at once. Each change is on the disk when its call returns.
 //
-// Programs of several pairs may share it. So each message has an *owner*, and a Store sees only its own owner's. Those of
-// version 3.0.0 have none, and every Store sees them.
+// Programs of several pairs may share it. So each message has an *owner*, and a Store sees only its own owner's. Those
+// of version 3.0.0 have none, and every Store sees them.
 class Store {
  public:
   struct Owner {

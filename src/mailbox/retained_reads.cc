@@ -17,11 +17,6 @@ uint32_t SecondOf(const sctp::Send& block) { return static_cast<uint32_t>(block.
 bool IsLasting(const sctp::Send& block) { return block.message.stream != 0; }
 RequestNumber NumberOf(uint32_t run, uint32_t second) { return {uint64_t{run} << 32 | second}; }
 
-// A change without a run brings copies that no program has read. Their block names a run that is never at work.
-uint32_t RunOfBlock(const Retention& change) {
-  return change.run != 0 ? change.run : RetainedBlock(change.block).notes.value_or(BlockNotes{}).run;
-}
-
 }  // namespace
 
 std::vector<std::string> RetainedReads::ApplicationsIn(const Store& store) {
@@ -52,7 +47,7 @@ void RetainedReads::Walk(DeliveryNumber& after, auto&& visit) const {
 uint32_t RetainedReads::OwnersTag() const { return AsideQueue::TagOf(service_.store.PositionOf(application_).owner); }
 
 void RetainedReads::Change(InstanceId instance, const Retention& change) {
-  if (!change.block.empty()) Add(NumberOf(RunOfBlock(change), change.second), change.block, /*is_lasting=*/false);
+  if (!change.block.empty()) Add(NumberOf(change.run, change.second), change.block, /*is_lasting=*/false);
   if (!change.lasting_block.empty()) {
     if (owners_run_.number == 0 || change.run == owners_run_.number) owners_run_.second = change.second;
     AddLasting(change.lasting_block);
@@ -65,7 +60,7 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
   const uint32_t owner = OwnersTag();
   if (AsideQueue::TagOf(instance) != owner) return;
   has_heard_owner_ = true;
-  if (change.run == 0) return;
+  if (change.run % 2 == 0) return;  // A program's run is odd. An even one has copies that none has read.
   if (Stored known = stored(); known.owner != owner || known.run != change.run || known.has_owner_ended) {
     if (known.run != change.run) known.generation = 0;
     known.paused = PausedOwners();

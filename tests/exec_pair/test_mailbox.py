@@ -8,7 +8,8 @@ import subprocess
 import time
 
 import pytest
-from lab import BY_CALL, PEER, TIMEOUT_S, eventually
+from aside import Aside
+from lab import BY_CALL, PEER, TIMEOUT_S, Program, eventually
 from test_commits import ECHO, answers_of_a_successor
 
 

@@ -112,6 +112,17 @@ Instant Ingress::ProcessLeft() {
   return deadline;
 }
 
+PacketQueue Ingress::TakeUnprocessed() {
+  PacketQueue unprocessed = std::move(queued_).TakeAll();
+  if (!engine_.dealt_packets().is_taken) return unprocessed;
+  for (const auto& [packets, left] : engine_.dealt_packets().batches) {
+    sctp::SortedPackets::ForEach(left, [&, &packets = *packets](size_t index) {
+      unprocessed.Push(context_.watch.awake(), packets.datagrams()[index], packets.arrival(index));
+    });
+  }
+  return unprocessed;
+}
+
 Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const std::optional<CostlyPackets::Name> costly = CostlyPackets::NameOf(store_, datagram);
   if (!costly || costly_.MayGoAtOnce(context_.watch.now())) return Take(datagram, arrival, costly.has_value());

@@ -46,6 +46,9 @@ class Ingress {
   Instant ProcessLeft();
   Instant EndTurn(Duration gate_shut_for);
 
+  // For a successor: the packets that wait for room, and those that the shards have left. Nothing may follow this.
+  PacketQueue TakeUnprocessed();
+
   bool wants_input() const { return context_.load.pace().processes_packets && !HasSpentTurn(); }
   // Queued packets take each bit of room as it opens. So after they have had some, the host's input gets a turn even if
   // none is left, or a flood of relayed packets would keep the applications from ever being read.

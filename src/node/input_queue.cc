@@ -35,6 +35,13 @@ void InputQueue::Pop() {
   (light_went_last_ ? light_ : bulk_).packets.Pop();
 }
 
+PacketQueue InputQueue::TakeAll() && {
+  PacketQueue all = std::exchange(bulk_.packets, {});
+  for (const PacketQueue::Entry& entry : std::exchange(light_.packets, {}))
+    all.Push(entry.arrived_at, {entry.route, entry.packet}, entry.arrival);
+  return all;
+}
+
 bool InputQueue::is_lights_turn() const {
   return !light_.packets.empty() && (!light_went_last_ || light_.oldest() <= bulk_.oldest());
 }

@@ -20,6 +20,8 @@ class InputQueue {
   size_t Push(AwakeTime awake, const sctp::Datagram& datagram, sctp::Arrival arrival);
   const PacketQueue::Entry& front() const { return next().packets.front(); }
   void Pop();
+  // The light ones come last, so that the others need not be copied.
+  PacketQueue TakeAll() &&;
 
   auto Upcoming() const { return next().packets.Upcoming(); }
   AwakeTime oldest() const { return std::min(bulk_.oldest(), light_.oldest()); }

@@ -97,6 +97,7 @@ void Node::BecomeStandby() {
   std::unique_ptr<Work> former = TakeWork();
   Primary::HandedOver handed_over = former->AsPrimary()->HandOver();
   work_ = std::make_unique<Standby>(context_, *local_, handed_over.session);
+  standby()->SetMissed(std::move(handed_over.unprocessed));
   standby()->SetUnreplicated(std::move(handed_over.unreplicated));
   context_.environment.Dispose(std::move(former));  // The successor is waiting for this turn to end.
   context_.link.CloseAllBut(standby()->session());

@@ -284,7 +284,7 @@ Primary::HandedOver Primary::HandOver() {
   HITLESS_ASSERT(!engine_->has_dealt());
   durability_.TellMateOfDisk();
   if (mate_) mate_->HandOver();
-  HandedOver handed_over{session(), durability_.HandOver()};
+  HandedOver handed_over{session(), durability_.HandOver(), ingress_->TakeUnprocessed()};
   mate_.reset();
   return handed_over;
 }

@@ -62,6 +62,7 @@ class Primary final : public Work, private sctp::PacketSink {
   struct HandedOver {
     std::optional<Session> session;  // on which the mate will be in sync, if it is open
     Unreplicated unreplicated;
+    PacketQueue unprocessed;  // The successor counts on getting every packet that the log does not show.
   };
   HandedOver HandOver();
 

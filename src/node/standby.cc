@@ -229,7 +229,10 @@ bool Standby::RelayMissed() {
   for (int count = 0; count < kMissedPerTurn && !missed_.empty(); ++count, missed_.Pop()) {
     const sctp::Datagram datagram{missed_.front().route, missed_.front().packet};
     const bool is_young = missed_.front().arrived_at >= context_.watch.awake() - kLatestAnswer;
-    if (!sctp::HasNewData(replica_.associations, datagram) && !(is_young && ConfirmsUs(datagram))) continue;
+    // It had reached us as the primary, and has had no effect.
+    const bool is_left_over = missed_.front().arrival != sctp::Arrival::kReplayed && !sctp::IsLoneHeartbeat(datagram);
+    if (!is_left_over && !sctp::HasNewData(replica_.associations, datagram) && !(is_young && ConfirmsUs(datagram)))
+      continue;
     if (!context_.link.Offer(session_->connection, link::Relay{.datagram = datagram, .late = true})) return false;
     ++context_.counters.packets_relayed;
   }

@@ -46,7 +46,10 @@ class Standby final : public Work {
   static constexpr Duration kLatestAnswer = 200ms;
   // What a node could not pass on outlasts its changes of role, or the peer would wait for a timer that has backed off.
   static void KeepUntilLinked(const Context& context, const sctp::Datagram& datagram, PacketQueue& missed);
-  void SetMissed(PacketQueue missed) { missed_ = std::move(missed); }
+  void SetMissed(PacketQueue missed) {
+    missed_ = std::move(missed);
+    owes_missed_ = true;
+  }
   // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
   void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
 
@@ -137,7 +140,7 @@ class Standby final : public Work {
   RelayFork fork_{context_, replica_.associations};
   AwakeTime sifted_at_ = kLongAgoAwake;
   PacketQueue missed_;        // DATA that came while the link was down, or that left the tail before the log had it
-  bool owes_missed_ = false;  // The link has failed since they were last relayed.
+  bool owes_missed_ = false;  // They are new, or the link has failed since they were last relayed.
   AwakeTime relayed_at_ = kLongAgoAwake;
   Overhearing overhearing_;
   FairQueue shares_;

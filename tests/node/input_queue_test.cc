@@ -95,5 +95,42 @@ TEST(Primary, CloseDoesNotWaitBehindAnotherAssociationsBurst) {
   EXPECT_LT(received_by_answer, kMessages / 2);
 }
 
+TEST(Primary, PassesThePacketsThatWaitOnToItsSuccessorInASwitchover) {
+  constexpr uint32_t kMessages = 3000;
+  fuzz::SmallPair pair;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  for (uint32_t tsn = 1; tsn <= kMessages; ++tsn)
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 400));
+  const auto received = [&](Side side) { return pair.node(side).counters().sctp.messages_received; };
+  pair.RunFor(500ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  ASSERT_LT(received(Side::kA), kMessages);
+  EXPECT_EQ(received(Side::kA) + received(Side::kB), kMessages);
+}
+
+TEST(Primary, PassesOnWhatItsShardsHaveLeftInASwitchoverBetweenRounds) {
+  fuzz::SmallPair pair;
+  pair.forks = true;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  const Bytes acknowledged = sim::Writer{}.U32(pair.initial_tsn() - 1).bytes;
+  pair.RunFor(3s);
+  bool is_answered = false;
+  pair.on_packet = [&](Side, const sim::Packet& packet) {
+    is_answered |= packet.tag == 1 && packet.Has(sim::ChunkType::kShutdownAck);
+  };
+  pair.gathers = true;
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdown, 0, acknowledged});
+  pair.RunFor(20ms);
+  pair.gathers = false;
+  pair.RunFor(50ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_TRUE(is_answered);
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -42,3 +42,12 @@ Heartbeats that came a few milliseconds later did get their samples, after 165 m
 A second copy for every association would double the cost. The primary now keeps its last 128 such packets, and when its lease returns it repeats those that left just before the lapse: `SamplesThatWaitForTheLease.AreRepeated*`.
 
 Attacked: the samples without that rule withstood [the same runs](bug-late-samples-lengthen-the-timeout.md) as their correction.
+
+## A peer on two networks got none
+
+**Found by** the outside check `multihomed` 4902 with 40 churners. It had stalled for 10.1 s, and in another run two `tuned` peers aborted their closes after a fault of one path.
+
+**Cause.** Those handshakes had taken 1.5 and 3.3 s, and three times the latter is that stall. The peer's heartbeat to our second address leaves from its own second address, and often comes before that has answered ours.
+We sent no samples to an address that was not confirmed, and the first heartbeat is the only chance.
+
+**Fix.** They then take the path of the handshake. `RoundTripSamples.TakeThePathOfTheHandshake*` is the test.

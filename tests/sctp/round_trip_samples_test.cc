@@ -42,6 +42,21 @@ TEST_F(RoundTripSamples, UsrsctpGetsThemOnceForTheAddressThatItDialled) {
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 0u);
 }
 
+// A peer on two networks sends that heartbeat from its other address, before that has answered ours.
+TEST_F(RoundTripSamples, TakeThePathOfTheHandshakeIfTheHeartbeatsSourceIsNotYetConfirmed) {
+  const IpAddress second = Ip("198.51.100.77");
+  peer.other_addresses = {second};
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  peer.route.remote = second;
+  ASSERT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 60u);
+  for (const SentPacket& packet : gateway.sent) {
+    if (!wire::SeemsToBeginWith(kHeartbeatAck, packet.bytes)) continue;
+    EXPECT_EQ(packet.route.local, kSideA);
+    EXPECT_EQ(packet.route.remote, kPeer);
+  }
+}
+
 TEST_F(RoundTripSamples, GoByTheAddressesThatThePeerSees) {
   const IpAddress inner_a = Ip("10.1.0.1");
   const IpAddress public_b = Ip("198.18.0.2");

@@ -1,5 +1,6 @@
 #include "sctp/multihoming/round_trip_samples.h"
 
+#include "sctp/multihoming/routes.h"
 #include "sctp/packets/bundler.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
@@ -73,7 +74,7 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   const IpAddress& asked = incoming.route.local;
   const auto side = SideOf(context.config, asked);
   const auto source = tcb.addresses.IndexOf(incoming.route.remote);
-  if (!side || tcb.steering.HasReached(*side) || !source || !tcb.addresses.list[*source].confirmed) return;
+  if (!side || tcb.steering.HasReached(*side) || !source) return;
   const ByteView info = incoming.chunks.front().value();
   if (incoming.replayed() || asked.family() != dialled.family() ||
       !NamesAsUsrsctpDoes(info, AsPeersSee(context.config, asked)))
@@ -81,6 +82,12 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   const bool dialled_us = SideOf(context.config, dialled) == context.config.side;
   Route route = incoming.route;
   if (dialled_us) route.local = dialled;
+  // An address that is only named may be a victim's (RFC 9260, 5.4). But there is no later chance.
+  if (!tcb.addresses.list[*source].confirmed) {
+    const std::optional<Route> of_handshake = RouteLike(tcb, {dialled, tcb.peer.origin});
+    if (!of_handshake) return;
+    route = *of_handshake;
+  }
   Bundler bundler(context, tcb);
   // The peer counts each wait for a commit as part of the round trip. They tell it nothing beyond the COOKIE ACK, and
   // must only not overtake that, which is a sample too. See journal/bug-late-samples-lengthen-the-timeout.md.

@@ -16,4 +16,24 @@ The filler could also be acknowledged at once, and the messages released in slic
 
 **Cost.** A filler waits for those of other peers, at worst for as long as all take. Packets that wait in the kernel because the cores are too slow still draw no sign of life, since that would add to the overload.
 
-**Tests.** `LongQueues.BystanderOvertakesTheHolesThatFill`, `LongQueues.PeerWhoseFillerWaitsGetsASignOfLife` and `SlowDisk.PeerWhosePacketsWaitGetsSignsOfLife`.
+**Tests.** `LongQueues.BystanderOvertakesTheHolesThatFill` and `SlowDisk.PeerWhosePacketsWaitGetsSignsOfLife`.
+
+## The filler must not wait either
+
+**Found by** the outside test of the peak (peak-3). A usrsctp peer with carrier timers had holes of its own, beside 2,000 associations with 1.2 MB each. It lost 23 of its 33 associations, where 3.0.0 lost 2.
+
+**Cause.** Its fillers waited their turn for up to 5 s. A COOKIE ACK clears usrsctp's count of errors, but not that of a chunk's sends, and it aborts at the thirtieth.
+
+**Fix.** We built what we had only considered. A filler before a long queue is held like any other chunk, and acknowledged with the turn. Its association joins the `OwedDeliveries`, which are delivered at the pace, the shortest queue first. `CostlyPackets` now holds only ends.
+The two objections were small. A successor notes each association that holds anything as it wakes it, and searches that queue at the pace. And an end first delivers what is owed, so the last packet of a close waits for the pace, when the peer has already finished.
+
+| other option | why not |
+| --- | --- |
+| Take turns by work, and not by packet | It saves only the small fillers. The brief's 4 GB take 8 s, and usrsctp has 3.6. |
+| A new fact for what is owed | The store already shows it. |
+
+**Measured.** `fillers_wait_too_long.py` loses none of the 33. The queues drain at 475 MB/s, as before.
+
+**Cost.** The messages behind such a hole come one turn later. Beside a mate of 3.0.0, which would not look for them, they are delivered at once and at no pace, as that version does.
+
+**Tests.** `OwedMessages.*`, `LongQueues.FillersAreAcknowledgedBeforeTheirQueuesAreDelivered`, `SuccessorDeliversWhatWasOwed` and `NothingIsOwedBesideAMateThatWouldNotDeliverIt`.

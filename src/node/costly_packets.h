@@ -8,35 +8,31 @@
 
 namespace hitless::node {
 
-// The packets that may release much of what an association holds: DATA that fills a hole, an ABORT, and the cookie of a
-// restart. They are taken at a pace, from each peer in turn. All other packets overtake them, as they might have in the
-// network.
+// The packets that may end an association which holds much: an ABORT, the last of a close, and the cookie of a
+// restart. They are taken at the engine's WorkPace, from each peer in turn. All other packets overtake them, as they
+// might have in the network.
 class CostlyPackets {
  public:
   // Of a packet and its repeats.
   struct Name {
     uint32_t tag = 0;
-    uint32_t tsn = 0;
+    uint8_t chunk_type = 0;
     const sctp::PeerAccount* peer = nullptr;  // It is only compared.
 
     friend bool operator==(const Name&, const Name&) = default;
     template <typename H>
     friend H AbslHashValue(H hash, const Name& name) {
-      return H::combine(std::move(hash), name.tag, name.tsn, name.peer);
+      return H::combine(std::move(hash), name.tag, name.chunk_type, name.peer);
     }
   };
 
   // Nothing for a packet that is not costly.
   static std::optional<Name> NameOf(const sctp::Store& store, const sctp::Datagram& datagram);
 
-  bool MayGoAtOnce(Instant now) const { return round_.empty() && pace_.due_at() <= now; }
+  bool empty() const { return round_.empty(); }
   // Returns false if there is no room for it.
   bool Push(AwakeTime awake, const Name& name, const sctp::Datagram& datagram, sctp::Arrival arrival);
-  Instant due_at() const { return round_.empty() ? kNever : pace_.due_at(); }
   PacketQueue::Entry Pop();
-  void Charge(Instant now, Duration work) { pace_.Charge(now, work); }
-  // Since when some have been waiting.
-  AwakeTime busy_since() const { return round_.empty() ? kNeverAwake : busy_since_; }
 
  private:
   struct Waiting {
@@ -48,12 +44,10 @@ class CostlyPackets {
     size_t bytes = 0;
   };
 
-  sctp::WorkPace pace_;
   absl::flat_hash_map<const sctp::PeerAccount*, OfPeer> by_peer_;
   std::deque<const sctp::PeerAccount*> round_;
   absl::flat_hash_set<Name> names_;
   size_t bytes_ = 0;
-  AwakeTime busy_since_ = kNeverAwake;
 };
 
 }  // namespace hitless::node

@@ -12,7 +12,7 @@ constexpr size_t kFewestQueuedPacketsPerTurn = 128;
 constexpr size_t kMostQueuedPacketsPerTurn = 1024;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
 // The last fragment of a message releases all its others, which are restated first to each follower that lacks them.
-// This also bounds what the packets that fill small holes release. See CostlyPackets for the large ones.
+// This also bounds what the packets that fill small holes release. See sctp::WorkPace for the large ones.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
 // A report of the load costs as much as a small packet does, and its limits are far coarser than this.
 constexpr size_t kBytesBetweenReports = 4 * kKiB;
@@ -125,11 +125,10 @@ PacketQueue Ingress::TakeUnprocessed() {
 
 Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const std::optional<CostlyPackets::Name> costly = CostlyPackets::NameOf(store_, datagram);
-  if (!costly || costly_.MayGoAtOnce(context_.watch.now())) return Take(datagram, arrival, costly.has_value());
+  if (!costly || (costly_.empty() && engine_.pace().due_at() <= context_.watch.now()))
+    return Take(datagram, arrival, costly.has_value());
   if (!datagram.IsIntact()) return Take(datagram, arrival, /*is_costly=*/false);  // It must not stand for a repeat.
   context_.counters.packets_shed += !costly_.Push(context_.watch.awake(), *costly, datagram, arrival);
-  const bool waits_long = costly_.busy_since() <= context_.watch.awake() - kLongCommit;
-  if (waits_long && !keep_alive_.is_active() && arrival != sctp::Arrival::kReplayed) keep_alive_.OnPacket(datagram);
   return sctp::work::kPacket;
 }
 
@@ -141,7 +140,7 @@ Duration Ingress::Take(const sctp::Datagram& datagram, sctp::Arrival arrival, bo
   const size_t assembled = held - std::min(held, store_.held_bytes());
   if (is_costly) {
     const size_t returned = outbound - std::min(outbound, store_.outbound_bytes());
-    costly_.Charge(context_.watch.now(), sctp::WorkPace::OfReleasing(assembled, returned));
+    engine_.pace().Charge(context_.watch.now(), assembled, returned);
   } else {
     assembled_this_turn_ += assembled;
   }
@@ -151,7 +150,7 @@ Duration Ingress::Take(const sctp::Datagram& datagram, sctp::Arrival arrival, bo
 
 // An association that they wake must be flushed, which the rest of the turn does.
 void Ingress::TakeCostly() {
-  while (context_.load.pace().processes_packets && costly_.due_at() <= context_.watch.now()) {
+  while (context_.load.pace().processes_packets && CostlyDueAt() <= context_.watch.now()) {
     const PacketQueue::Entry entry = costly_.Pop();
     Take({entry.route, entry.packet}, entry.arrival, /*is_costly=*/true);
   }
@@ -255,8 +254,7 @@ Instant Ingress::EndTurn(Duration gate_shut_for) {
   shares_.SetBehind(context_.load.pace().defers_inits || gate_shut_for >= kLongCommit);
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
   if (!wants_input()) return kNever;
-  return queued_.empty() ? std::min(deferred_due, std::max(costly_.due_at(), context_.watch.now()))
-                         : context_.watch.now();
+  return queued_.empty() ? std::min(deferred_due, std::max(CostlyDueAt(), context_.watch.now())) : context_.watch.now();
 }
 
 Duration Ingress::PacketsWait() const {

@@ -195,6 +195,9 @@ Instant Primary::EndTurn() {
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
+  const uint64_t released_bytes = engine_->pace().released();
+  const bool has_released = std::exchange(released_bytes_, released_bytes) != released_bytes;
+  if (has_released) uncommitted_releases_.emplace_back(gate_.Mark(), released_bytes);
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const Instant grace_ends = durability_.EndTurn();
   NoteCatchUp();
@@ -202,11 +205,21 @@ Instant Primary::EndTurn() {
   const bool released = Release();
   ReportLoad();
 
-  const bool more = (released && gate_.CanRelease(durability_.Committed())) ||
+  const bool more = NoteCommittedReleases() || (released && gate_.CanRelease(durability_.Committed())) ||
                     (mate_ && mate_->follower().wants_turn()) ||
                     (local_.wal() && local_.wal()->follower().wants_turn());
   const Instant input_due = ingress_->EndTurn(gate_.shut_for(context_.watch.now()));
   return more ? context_.watch.now() : std::min(input_due, grace_ends);
+}
+
+// Returns whether the pace may now let more go.
+bool Primary::NoteCommittedReleases() {
+  sctp::WorkPace& pace = engine_->pace();
+  const bool was_stopped = pace.due_at() == kNever;
+  for (; !uncommitted_releases_.empty() && uncommitted_releases_.front().first <= gate_.passed();
+       uncommitted_releases_.pop_front())
+    pace.OnCommitted(uncommitted_releases_.front().second);
+  return was_stopped && pace.due_at() != kNever;
 }
 
 Instant Primary::NextRelease() {

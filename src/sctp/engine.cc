@@ -161,6 +161,8 @@ void Engine::Settle() {
   for (const auto& shard : parts_->association_table.shards()) shard->HandInCounters();
 }
 
+WorkPace& Engine::pace() { return parts_->common.pace; }
+
 void Engine::SetAllowance(const flow::Allowance& allowance) { parts_->common.allowance = allowance; }
 
 void Engine::OnLateness(Instant now, Duration lateness) { parts_->common.lateness.Note(now, lateness + output_wait()); }

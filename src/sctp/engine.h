@@ -5,6 +5,7 @@
 #include "base/event_log.h"
 #include "flow/allowance.h"
 #include "sctp/context/status.h"
+#include "sctp/context/work_pace.h"
 #include "sctp/shards/dealt_packets.h"
 #include "sctp/shards/shard_host.h"
 #include "sctp/state/store.h"
@@ -84,6 +85,8 @@ class Engine {
   // All that it has done so far, by the prices in work.h.
   Duration work() const;
 
+  // The node charges it for the packets that end long queues, and tells it of the commits.
+  WorkPace& pace();
   // While it limits, the windows narrow.
   void SetAllowance(const flow::Allowance& allowance);
   // In every turn; see Lateness.

@@ -24,7 +24,11 @@ class LongQueues : public testing::Test {
     for (const sctp::AssociationStatus& each : pair.node(Side::kA).Describe({}, kCrowd)) ids_.push_back(each.id);
     pair.RunFor(500ms);
     pair.on_packet = [this](Side, const sim::Packet& packet) {
-      for (const sim::Chunk& chunk : packet.chunks) ++heard[{packet.destination_port - kFirstPort, chunk.type}];
+      const int index = packet.destination_port - kFirstPort;
+      for (const sim::Chunk& chunk : packet.chunks) {
+        ++heard[{index, chunk.type}];
+        if (chunk.type == ChunkType::kSack) acknowledged[index] = sim::Reader(chunk.value).U32();
+      }
     };
   }
   // The last association is a bystander.
@@ -43,6 +47,9 @@ class LongQueues : public testing::Test {
     }
     ASSERT_GT(store().held_bytes(), kCrowd * (kQueued - 1) * kSize);
     heard.clear();
+  }
+  void FillHoles() {
+    for (uint16_t index = 0; index < kCrowd; ++index) Send(index, Message(1, 10));
   }
   void QueueSend(AssociationId id) {
     const Bytes payload(kSize);
@@ -69,6 +76,7 @@ class LongQueues : public testing::Test {
 
   fuzz::SmallPair pair;
   std::map<std::pair<int, ChunkType>, int> heard;
+  std::map<int, uint32_t> acknowledged;
 
  private:
   std::vector<uint32_t> tags_;
@@ -79,21 +87,57 @@ class LongQueues : public testing::Test {
 TEST_F(LongQueues, BystanderOvertakesTheHolesThatFill) {
   Open();
   HoldBehindHoles();
-  for (uint16_t index = 0; index < kCrowd; ++index) Send(index, Message(1, 10));
+  FillHoles();
   ExpectThatTheBystanderIsServed();
   EXPECT_GT(store().held_bytes(), 0U);
   pair.RunFor(1s);
   EXPECT_EQ(store().held_bytes(), 0U);
 }
 
-TEST_F(LongQueues, PeerWhoseFillerWaitsGetsASignOfLife) {
+TEST_F(LongQueues, FillersAreAcknowledgedBeforeTheirQueuesAreDelivered) {
   Open();
   HoldBehindHoles();
-  for (uint16_t index = 0; index < kCrowd; ++index) Send(index, Message(1, 10));
-  pair.RunFor(100ms);
-  Send(kCrowd - 1, Message(1, 10));
-  EXPECT_EQ((heard[{kCrowd - 1, ChunkType::kSack}]), 0);
-  EXPECT_EQ((heard[{kCrowd - 1, ChunkType::kCookieAck}]), 1);
+  FillHoles();
+  pair.RunFor(8 * pair.tick);
+  EXPECT_GT(store().held_bytes(), kCrowd / 2 * kQueued * kSize);
+  for (uint16_t index = 0; index < kCrowd; ++index) EXPECT_EQ(acknowledged[index], kQueued);
+}
+
+TEST_F(LongQueues, SuccessorDeliversWhatWasOwed) {
+  Open();
+  HoldBehindHoles();
+  FillHoles();
+  pair.RunFor(8 * pair.tick);
+  ASSERT_GT(store(Side::kB).held_bytes(), 0U);
+  pair.Kill(Side::kA);
+  pair.RunFor(2s);
+  EXPECT_EQ(store(Side::kB).held_bytes(), 0U);
+  EXPECT_EQ(store(Side::kB).associations(), kCrowd + 1U);
+}
+
+TEST_F(LongQueues, NothingIsOwedBesideAMateThatWouldNotDeliverIt) {
+  pair.formats[Index(Side::kB)] = FormatLevel::k3_0;
+  Open();
+  HoldBehindHoles();
+  FillHoles();
+  for (int turns = 0; turns < 100; ++turns, pair.RunFor(pair.tick)) {
+    const auto has_hole = [](const sctp::Tcb& tcb) { return !tcb.inbound.received.ranges().empty(); };
+    const sctp::TcbTable& table = store().table();
+    for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id))
+      ASSERT_EQ(has_hole(*tcb), !tcb->held.empty());
+  }
+}
+
+TEST_F(LongQueues, AbortsWaitWhileTheEarlierOnesAreNotCommitted) {
+  Open();
+  FillSendQueues();
+  pair.connection_backlog = 16 * kMiB;  // The log is held up.
+  AbortAll();
+  pair.RunFor(150ms);
+  EXPECT_GT(store().associations(), kCrowd / 2);
+  pair.connection_backlog = 0;
+  pair.RunFor(1s);
+  EXPECT_EQ(store().associations(), 1U);
 }
 
 TEST_F(LongQueues, PeersAbortsAreTakenOverManyTurns) {

@@ -32,6 +32,7 @@ void Association::Resume(Wakening wakening) {
   repeats_left_ = is_quiet ? 2 : 3;
   repeat_at_ = kLongAgo;
   inherited_tsn_ = static_cast<uint16_t>(tcb_.inbound.received.cumulative().value);
+  receiver_.InheritOwed();
   if (context_.startup.hears_answers()) sender_.InheritWindow();
   if (!context_.startup.missed_no_packets) reassurance_.BeginRepeats(context_);
   if (context_.YieldsToBacklog()) heartbeats_.PostponeTrials(context_.now + kBacklogLasts);

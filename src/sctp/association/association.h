@@ -45,6 +45,7 @@ class Association {
   bool window_update_due() const { return receiver_.window_update_due(); }
   bool owes_sack_again() const { return takes_data() && receiver_.owes_repeat(); }
   void RepeatSack() { receiver_.RequestSack(); }
+  Outcome Deliver(const OwedDeliveries::Owed& owed) { return receiver_.Deliver(owed); }
   void GiveUpLoan() { receiver_.GiveUpLoan(); }
   // It has a place in the queue for memory.
   bool is_tied_to_others() const { return receiver_.borrows(); }

@@ -2,9 +2,11 @@
 
 #include "flow/allowance.h"
 #include "sctp/context/lateness.h"
+#include "sctp/context/owed_deliveries.h"
 #include "sctp/context/path_mtus.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
+#include "sctp/context/work_pace.h"
 #include "sctp/state/store.h"
 #include "sctp/types/absent_applications.h"
 #include "sctp/types/startup.h"
@@ -36,6 +38,8 @@ struct Common {
   bool has_blocked_address = false;        // An association has just confirmed one, so the PeerSweep is due.
   bool has_standby = false;
   PathMtus path_mtus{};
+  WorkPace pace{};
+  OwedDeliveries owed_deliveries{};
   AbsentApplications absent{};
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};

@@ -7,22 +7,32 @@ namespace hitless::sctp {
 
 // Spreads out the events that release all that an association holds: a hole that fills, and an end. Thousands can come
 // at once, and each may take milliseconds, here or on a standby that must first restate the queue to its WAL.
+//
+// The clock bounds what they take of the processor. Only the commits show what they take of a disk, and every peer
+// waits for those. So they also stop while much of what they have released is not committed.
 class WorkPace {
  public:
-  // Both sizes are in Charge() units.
-  static Duration OfReleasing(size_t held_bytes, size_t outbound_bytes) {
-    return 20us + held_bytes * 2ns + outbound_bytes * 3ns;
-  }
-  static Duration OfClosing(const Tcb& tcb) { return OfReleasing(tcb.held.bytes(), tcb.outbound.bytes()); }
+  // Sizes are in Charge() units. An association that holds no more is not worth a pace.
+  static constexpr size_t kLongQueue = 32 * kKiB;
 
   // Time stands still within a turn, so this also bounds the turn.
-  Instant due_at() const { return done_at_ - kAtOnce; }
-  void Charge(Instant now, Duration work) { done_at_ = std::max(done_at_, now) + work; }
+  Instant due_at() const { return released_ - committed_ >= kMostUncommitted ? kNever : done_at_ - kAtOnce; }
+  void Charge(Instant now, size_t held_bytes, size_t outbound_bytes) {
+    done_at_ = std::max(done_at_, now) + 20us + held_bytes * 2ns + outbound_bytes * 3ns;
+    released_ += held_bytes + outbound_bytes;
+  }
+
+  // The bytes so far. Once the facts of that moment are committed, the node hands the number back.
+  uint64_t released() const { return released_; }
+  void OnCommitted(uint64_t released) { committed_ = released; }
 
  private:
   static constexpr Duration kAtOnce = 1ms;
+  static constexpr size_t kMostUncommitted = 8 * kMiB;  // 40 ms of a slow disk
 
   Instant done_at_ = kLongAgo + kAtOnce;
+  uint64_t released_ = 0;
+  uint64_t committed_ = 0;
 };
 
 }  // namespace hitless::sctp

@@ -10,7 +10,9 @@ Outcome Reassembler::Accept(Tsn tsn, const wire::Data& data) {
   }
 
   const bool its_turn = data.unordered || data.ssn == expected;
-  if (its_turn && data.beginning && data.ending) {
+  const bool releases_nothing_held = data.unordered && data.beginning && data.ending;
+  const bool waits = its_turn && !releases_nothing_held && MustWaitForPace(tsn);
+  if (its_turn && data.beginning && data.ending && !waits) {
     AcceptMessage(tsn, data);
   } else {
     context_.recorder.Record(ChunkHeld{tcb_.id,
@@ -22,10 +24,61 @@ Outcome Reassembler::Accept(Tsn tsn, const wire::Data& data) {
                                         .unordered = data.unordered,
                                         .beginning = data.beginning,
                                         .ending = data.ending}});
+    if (waits) {
+      context_.exclusive().owed_deliveries.Add(tcb_, tsn);
+      return std::nullopt;
+    }
     if (data.unordered) return TryToAssemble(tsn);
   }
   if (!its_turn || data.unordered || tcb_.held.empty()) return std::nullopt;
   return DeliverWhatWaited(data.stream);
+}
+
+// A successor of an earlier version would not look for what is owed. A forked shard gets no long queue.
+bool Reassembler::MustWaitForPace(Tsn tsn) const {
+  return tcb_.held.bytes() > WorkPace::kLongQueue && tsn < tcb_.inbound.received.highest() && !context_.is_forked() &&
+         context_.recorder.format() >= FormatLevel::k3_1;
+}
+
+Outcome Reassembler::Deliver(const OwedDeliveries::Owed& owed) {
+  constexpr size_t kSlice = 256 * kKiB;
+  const size_t held = tcb_.held.bytes();
+  for (const Tsn tsn : owed.is_inherited ? ReadyBeginnings() : owed.chunks) {
+    if (held - tcb_.held.bytes() >= kSlice) {
+      if (tcb_.held.chunks().contains(tsn)) context_.exclusive().owed_deliveries.Add(tcb_, tsn);
+    } else if (Outcome outcome = DeliverFrom(tsn)) {
+      return outcome;
+    }
+  }
+  return std::nullopt;
+}
+
+Outcome Reassembler::DeliverAllThatIsReady() {
+  for (const Tsn tsn : ReadyBeginnings()) {
+    if (Outcome outcome = DeliverFrom(tsn)) return outcome;
+  }
+  return std::nullopt;
+}
+
+Outcome Reassembler::DeliverFrom(Tsn tsn) {
+  const auto held = tcb_.held.chunks().find(tsn);
+  if (held == tcb_.held.chunks().end()) return std::nullopt;
+  return held->second.unordered ? TryToAssemble(tsn) : DeliverWhatWaited(held->second.stream);
+}
+
+std::vector<Tsn> Reassembler::ReadyBeginnings() const {
+  std::vector<Tsn> beginnings;
+  for (const auto& [tsn, chunk] : tcb_.held.chunks()) {
+    if (chunk.beginning && (chunk.unordered || chunk.ssn == tcb_.inbound.next_ssn[chunk.stream]))
+      beginnings.push_back(tsn);
+  }
+  return beginnings;
+}
+
+// To find out which are ready takes a walk, which waits for the pace too.
+void Reassembler::InheritOwed() {
+  if (tcb_.held.empty()) return;
+  context_.DoOnLoop(tcb_.id, [&context = context_, &tcb = tcb_] { context.exclusive().owed_deliveries.AddAll(tcb); });
 }
 
 void Reassembler::AcceptMessage(Tsn tsn, const wire::Data& data) {

@@ -78,6 +78,9 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
     bytes_since_sack_ += data.payload.size();
     context_.work += work::kChunkTaken;
     if (Outcome outcome = Reassembler(context_, tcb_).Accept(tsn, data)) return outcome;
+    if (window_.IsClogged()) {  // What is owed cannot wait any longer.
+      if (Outcome outcome = Reassembler(context_, tcb_).DeliverAllThatIsReady()) return outcome;
+    }
     window_.OnTaken();
     if (!window_.IsClogged()) return std::nullopt;
     return Ending{CloseReason::kProtocolViolation, "too many chunks make no message",
@@ -89,6 +92,14 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
     kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload), context_.now});
   }
   return std::nullopt;
+}
+
+void Receiver::InheritOwed() { Reassembler(context_, tcb_).InheritOwed(); }
+
+Outcome Receiver::Deliver(const OwedDeliveries::Owed& owed) {
+  const Outcome outcome = Reassembler(context_, tcb_).Deliver(owed);
+  window_.OnTaken();
+  return outcome;
 }
 
 // Only usrsctp is known to outlast many refusals, thanks to Reassurance. Linux may give up after ten.

@@ -30,6 +30,10 @@ class Receiver {
   // After each packet that held DATA. Sends a SACK if the peer needs more of them than one a turn.
   void OnPacketEnd(Bundler& bundler);
 
+  // See Reassembler.
+  void InheritOwed();
+  Outcome Deliver(const OwedDeliveries::Owed& owed);
+
   void RequestSack() { sack_due_ = peer_waits_ = true; }
   // For a moment, the next SACK leaves only with DATA, or if the peer may be unable to go on without it.
   void PostponeSack() { delay_.Postpone(context_.now); }

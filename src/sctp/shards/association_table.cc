@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "sctp/containers/pipeline.h"
+#include "sctp/receiving/reassembler.h"
 
 namespace hitless::sctp {
 namespace {
@@ -133,30 +134,47 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   Report(tcb, ending);
   context().work += work::kOpeningOrClosing;
   if (ending.reason == CloseReason::kShutdown) common_.shutdowns.Add(tcb.identity.key(), common_.now);
+  // Nothing is missing if all that is held was only owed.
+  if (!tcb.held.empty()) static_cast<void>(Reassembler(context(), tcb).DeliverAllThatIsReady());
   ShardFor(id).Erase(id);
   RecordClose(tcb, context().recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed);
   on_closed_(id);
 }
 
 void AssociationTable::ClosePaced(const Tcb& tcb, const Ending& ending) {
-  pace_.Charge(common_.now, WorkPace::OfClosing(tcb));
+  common_.pace.Charge(common_.now, tcb.held.bytes(), tcb.outbound.bytes());
   Close(tcb, ending);
 }
 
 // Thousands time out together when a network fails. Any other ending has come with a packet, which the node has paced.
 void AssociationTable::OnEnding(const Tcb& tcb, const Ending& ending) {
   if (ending.reason != CloseReason::kPeerUnreachable) return Close(tcb, ending);
-  if (pace_.due_at() <= common_.now) return ClosePaced(tcb, ending);
+  if (common_.pace.due_at() <= common_.now) return ClosePaced(tcb, ending);
   timed_out_.emplace(tcb.id, ending);
 }
 
 // A peer that has answered meanwhile keeps its association.
 Instant AssociationTable::CloseTimedOut() {
-  if (timed_out_.empty() || pace_.due_at() > common_.now) return timed_out_.empty() ? kNever : pace_.due_at();
-  while (!timed_out_.empty() && pace_.due_at() <= common_.now) {
+  if (timed_out_.empty() || common_.pace.due_at() > common_.now)
+    return timed_out_.empty() ? kNever : common_.pace.due_at();
+  while (!timed_out_.empty() && common_.pace.due_at() <= common_.now) {
     const auto first = timed_out_.extract(timed_out_.begin());
     const Association* const association = Find(first.key());
     if (association && association->paths().peer_unreachable()) ClosePaced(association->tcb(), first.mapped());
+  }
+  return common_.now;  // The user has been flushed already.
+}
+
+Instant AssociationTable::DeliverOwed() {
+  OwedDeliveries& all = common_.owed_deliveries;
+  if (all.empty() || common_.pace.due_at() > common_.now) return all.empty() ? kNever : common_.pace.due_at();
+  while (!all.empty() && common_.pace.due_at() <= common_.now) {
+    const OwedDeliveries::Owed owed = all.Pop();
+    const Tcb* const tcb = common_.store.table().Find(owed.id);
+    if (!tcb) continue;
+    const size_t held = common_.store.held_bytes();
+    ShardFor(owed.id).Deliver(*tcb, owed);
+    common_.pace.Charge(common_.now, held - common_.store.held_bytes(), 0);
   }
   return common_.now;  // The user has been flushed already.
 }
@@ -204,6 +222,7 @@ Instant AssociationTable::Flush(Duration linger) {
     for (const auto& shard : shards_) shard->Flush(linger);
   }
   Instant deadline = CloseTimedOut();
+  deadline = std::min(deadline, DeliverOwed());
   deadline = std::min(deadline, LendMemory());
   for (const auto& shard : shards_) deadline = std::min(deadline, shard->EndTurn(linger));
   return deadline;

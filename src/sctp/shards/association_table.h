@@ -5,7 +5,6 @@
 #include <bitset>
 #include <functional>
 
-#include "sctp/context/work_pace.h"
 #include "sctp/shards/shard.h"
 
 namespace hitless::sctp {
@@ -37,7 +36,7 @@ class AssociationTable final : private Shard::Owner {
   // Ends an association, up or not, to which nothing has been dealt. The TCB is gone afterwards.
   void Close(const Tcb& tcb, const Ending& ending);
   // The ends that we choose the time for keep to one pace. The second is for when the first has come.
-  Instant next_paced_close_at() const { return pace_.due_at(); }
+  Instant next_paced_close_at() const { return common_.pace.due_at(); }
   void ClosePaced(const Tcb& tcb, const Ending& ending);
   // A handshake has broken an invariant as it read this packet. The association that the packet is for ends, if any.
   void OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault);
@@ -75,8 +74,9 @@ class AssociationTable final : private Shard::Owner {
   void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) override;
   void NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault);
   void Report(const Tcb& tcb, const Ending& ending) const;
-  // These two return when to be called again.
+  // These three return when to be called again.
   Instant CloseTimedOut();
+  Instant DeliverOwed();
   Instant LendMemory();
   void RunForked(std::optional<Duration> linger);
 
@@ -87,7 +87,6 @@ class AssociationTable final : private Shard::Owner {
   std::vector<std::unique_ptr<Shard>> shards_;
   Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
   std::optional<std::string> last_faulty_peer_;
-  WorkPace pace_;
   absl::btree_map<AssociationId, Ending> timed_out_;  // that wait for the pace
   bool deals_ = false;
   Dealt dealt_;

@@ -72,6 +72,11 @@ Association& Shard::Attend(const Tcb& tcb, Association::Wakening wakening) {
   return association;
 }
 
+void Shard::Deliver(const Tcb& tcb, const OwedDeliveries::Owed& owed) {
+  Association& association = Attend(tcb, Association::Wakening::kByTraffic);
+  Survives(tcb, [&] { return association.Deliver(owed); });
+}
+
 void Shard::OnPacket(const Tcb& tcb, const Incoming& incoming) {
   if (TakePredicted(tcb, incoming)) return;
   // Not for one behind a cookie, which may bear the time of an INIT's timeout.

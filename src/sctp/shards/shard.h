@@ -38,6 +38,7 @@ class alignas(kCacheLine) Shard {
   void Send(const Tcb& tcb, sctp::Send send);
   void OnWindowOpened(AssociationId id);
   const Association* Find(AssociationId id) const;
+  void Deliver(const Tcb& tcb, const OwedDeliveries::Owed& owed);
   void Erase(AssociationId id) { entries_.Erase(id); }
   // shard_lookahead.cc
   // The steps of a Pipeline, for one of its own associations. The first serves all, and a packet's follow its TCB.

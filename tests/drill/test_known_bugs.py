@@ -45,7 +45,7 @@ def test_drill_passes(workload, seed):
 @pytest.mark.parametrize(
     "scenario, seed",
     [
-        known("load-costs-the-standby", "overload", 1),
+        mended("overload", 1),
         known("burst-passes-for-a-fault", "rated-holding", 173105),
         known("factory-timers-without-adoption", "factory-timers", 81407),
         known("exec-catches-up-slowly", "exec-hot", 4),

@@ -1,0 +1,1 @@
+../fleet/peer.py

@@ -230,6 +230,16 @@ TEST_F(OwnerWhoseTwinHasTakenOver, GetsADownFlaggedThatThatHasCommitted) {
   EXPECT_THAT(owner.Drain(), ElementsAre("down 1 inbound? sends? (seen?)", "lost", "resumed ''"));
 }
 
+// At Lost a program keeps what a Commit has returned kOk for.
+// Fails with: both twins keep it
+TEST_F(OwnerWhoseTwinHasTakenOver, KnownBugCannotCommitTheBatchInHandWhileTheOldPrimaryIsAway) {
+  ASSERT_THAT(owner.Drain(), ElementsAre("one"));
+  owner.silent = true;
+  HaveAllCommittedBy(StartOwner({.auto_commit = false}));
+  WakeWithoutTheOldPrimary();
+  EXPECT_NE(owner.Commit({}, "has one"), Status::kOk) << "both twins keep it";
+}
+
 TEST_F(OwnerWhoseTwinHasTakenOver, GetsFromTheSpoolWhatThatHasNotCommitted) {
   owner.silent = true;
   Kill(StartOwner({.auto_commit = false}));

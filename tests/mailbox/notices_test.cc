@@ -181,6 +181,25 @@ TEST_F(WorkersNotices, RelayedSendWaitsForTheSealAndComesBackIfNoCopyHasIt) {
   EXPECT_THAT(first.application->Drain(), Contains("unknown relayed (seen?)"));
 }
 
+// No copy of the pair has the send, and its sender never hears that the other worker has committed its notice.
+// Fails with: both workers get it
+TEST_F(WorkersNotices, KnownBugLostSendComesBackToOnlyOneOfTwoLivingWorkers) {
+  ASSERT_EQ(first.Relay(seconds, "relayed"), Status::kOk);
+  Settle();
+  first.application->silent = true;
+  a().End(seconds);
+  Run();
+  ASSERT_THAT(second.Receive(), Contains(HasSubstr("relayed")));
+  ASSERT_TRUE(second.Commit({}));
+  ColdStart();
+  first.application->silent = false;
+  Run(2s);
+  Lines events = first.application->Drain();
+  Run(2s);
+  std::ranges::copy(first.application->Drain(), std::back_inserter(events));
+  EXPECT_THAT(events, Not(Contains(HasSubstr("relayed")))) << "both workers get it";
+}
+
 TEST_F(WorkersNotices, SpoolLeavesOutANoticeWhoseCommitWasWrittenOff) {
   ASSERT_EQ(first.Relay(seconds, "relayed"), Status::kOk);
   Settle();

@@ -138,6 +138,25 @@ TEST_F(RestoredArbiter, NorDoesAnEmptyDiskThatTheRecordKnowsOf) {
   EXPECT_THAT(application->Receive(), ElementsAre(::testing::StartsWith("spooled")));
 }
 
+// The record is from before `a` went on with a spare, and has its old identity.
+// Fails with: the stale copy is offered
+TEST_F(RestoredArbiter, KnownBugUnderItsOldIdentityHidesNoSpareBehindAnEmptyDisk) {
+  SetRoll({.lineage = kFirst, .last = {kA, kB}});
+  RestartWith({});
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty()) << "the stale copy is offered";
+}
+
+// `a` had gone on to index 20 within a second of the position that the record has, and its disk is lost.
+// Fails with: the loss is not told
+TEST_F(SealsEvidence, KnownBugSpoolThatLacksTheLastSecondIsCalledDamaged) {
+  SetRoll({.lineage = kFirst, .reached = {{1}, 10}, .last = {kA}, .earlier = {kB}});
+  SpoolHere(stale, 10);
+  RestartWith({});
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre(::testing::EndsWith("damaged"))) << "the loss is not told";
+}
+
 // The standby's disk had the last batch alone, and was not mounted when its machine handed in.
 TEST_F(SealsEvidence, LaterCopyOfAMachineWhoseDiskCountedIsKept) {
   SetRoll({.lineage = kFirst, .last = {kA, kB}});

@@ -6,6 +6,7 @@ namespace {
 using mailbox::AsideItem;
 
 constexpr size_t kStepsInSlice = 2048;
+constexpr Duration kBetweenSweeps = 100ms;
 
 AsideItem ToAsideItem(std::string name, const Event& event, const Introductions::All& associations) {
   const auto* const failed = event.As<SendFailed>();
@@ -34,14 +35,18 @@ std::string ParkedCopies::NameOf(const Key& key) {
   return "held-" + mailbox::NameOfMessage(name.lineage, uint64_t{name.local_tag} << 32 | name.peer_tag, name.tsn);
 }
 
-void ParkedCopies::Flush(const Lineage& present, std::span<const Link> links) {
+void ParkedCopies::Flush(Instant now, const Lineage& present, std::span<const Link> links) {
   if (std::exchange(lineage_, present) != present) {
     if (parked_in_.size() == mailbox::AsideChange::kMostLineages) parked_in_.erase(parked_in_.begin());
     parked_in_.push_back(present);
-    BeginSweep();
+    BeginSweep(now);
   }
   if (std::ranges::none_of(links, [&](const Link& link) { return link.Serves(present); })) return;
-  if (last_copies_.arrangement() != arrangement_) BeginSweep();
+  if (const auto arrangement = last_copies_.arrangement(); arrangement != arrangement_) {
+    // While the application works them off, each batch would begin a sweep that the next makes useless.
+    if (arrangement.first == arrangement_.first && now < began_at_ + kBetweenSweeps) return;
+    BeginSweep(now);
+  }
   for (size_t step = 0; step < kStepsInSlice && (next_ || !gone_.empty()); ++step) {
     if (!SendIfItHas(mailbox::AsideChange::kMostItems, links)) return;
     if (!gone_.empty()) {
@@ -56,7 +61,8 @@ void ParkedCopies::Flush(const Lineage& present, std::span<const Link> links) {
   if (SendIfItHas(1, links) && !next_ && gone_.empty()) parked_in_.erase(parked_in_.begin(), parked_in_.end() - 1);
 }
 
-void ParkedCopies::BeginSweep() {
+void ParkedCopies::BeginSweep(Instant now) {
+  began_at_ = now;
   arrangement_ = last_copies_.arrangement();
   ++sweep_;
   next_ = 0;

@@ -19,7 +19,7 @@ class ParkedCopies {
  public:
   ParkedCopies(const LastCopies& last_copies, AsideRequests& aside) : last_copies_(last_copies), aside_(aside) {}
 
-  void Flush(const Lineage& present, std::span<const Link> links);
+  void Flush(Instant now, const Lineage& present, std::span<const Link> links);
 
  private:
   // Of a message, its name. Of a notice, only the lineage and, in place of the TSN, the send's name.
@@ -30,7 +30,7 @@ class ParkedCopies {
   };
 
   static std::string NameOf(const Key& key);
-  void BeginSweep();
+  void BeginSweep(Instant now);
   void Park(const Lineage& lineage, const Event& event, const Introductions::All& associations);
   void FindGone();
   // Sends the change if it has at least so many items, or many bytes. False if it cannot be sent now.
@@ -43,6 +43,7 @@ class ParkedCopies {
   std::vector<Lineage> parked_in_;           // where those may have copies, the present lineage last
   std::pair<uint64_t, size_t> arrangement_;  // when the sweep began
   uint64_t sweep_ = 0;
+  Instant began_at_ = kLongAgo;
   std::optional<size_t> next_;  // index, while it sweeps
   std::vector<Key> gone_;       // and yet to be withdrawn
   mailbox::AsideChange change_{.are_parked = true};

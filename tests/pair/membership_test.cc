@@ -26,6 +26,15 @@ TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {
   EXPECT_FALSE(b_->spooled.value().exact);
 }
 
+// Its swap lands at once, and in another turn as the primary it would erase its WAL.
+TEST_F(Pair, SingleGatewayThatIsProvenStaleStepsAsideInThatTurn) {
+  b_->running = false;
+  Run(1s);
+  a_->config.single = a_->proven_stale = true;
+  Run(1ms);
+  EXPECT_FALSE(a_->spooled.value().exact);
+}
+
 TEST_F(Pair, NextLineageBeginsAboveOneThatAnApplicationHasSeenFromAnotherStore) {
   a_->proven_stale = true;
   a_->later_lineage_began = {1003};

@@ -429,6 +429,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [doubts-pass-for-finished](bug-doubts-pass-for-finished.md): A lineage's end turned a pool's messages in doubt into finished ones.
 - [drain-of-a-joining-node](bug-drain-of-a-joining-node.md): `drain` consented to the loss of a copy that a joining node had yet to spool.
 - [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
+- [drawn-sites](bug-drawn-sites.md): What sites drawn at random showed of the verdict.
 - [drill-counts-sends-by-rank](bug-drill-counts-sends-by-rank.md): The drill counted each association's sends under another's number.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
 - [drop-deletes-files-of-held-copies](bug-drop-deletes-files-of-held-copies.md): `mailbox drop --retained` deleted files with copies of unread messages.
@@ -441,6 +442,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [empty-table-is-full](bug-empty-table-is-full.md): An empty table is "full".
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
 - [ended-overload-is-replayed](bug-ended-overload-is-replayed.md): A radio node's successor was replayed an overload that had ended.
+- [ends-amid-a-rewrite](bug-ends-amid-a-rewrite.md): Long queues that ended amid a rewrite of the WALs stopped the whole pair.
 - [examples-and-ordinary-peers](bug-examples-and-ordinary-peers.md): The examples died of ordinary peers, or harmed them.
 - [exception-through-a-coroutine](bug-exception-through-a-coroutine.md): In Python, an exception that had passed a coroutine lost an untouched batch.
 - [exec-abort-behind-a-full-socket](bug-exec-abort-behind-a-full-socket.md): A program could not abort the peer that had filled its socket.
@@ -470,6 +472,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-fed-send-vanishes](bug-exec-fed-send-vanishes.md): A send that was fed back vanished under `hitless exec`.
 - [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
+- [exec-file-of-two-pairs](bug-exec-file-of-two-pairs.md): One pair's set-aside messages were passed to another.
 - [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
 - [exec-go-readers](bug-exec-go-readers.md): Under `rest`, a Go program with several readers lost the messages in hand.
 - [exec-held-request](bug-exec-held-request.md): A held request was set aside though it could be given again.
@@ -546,6 +549,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [finish-before-the-news](bug-finish-before-the-news.md): `Finish` said yes for commits that no gateway had.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
 - [finish-is-forgotten](bug-finish-is-forgotten.md): A rolling restart takes back the 60 s after `Finish`.
+- [firewall-drops-our-own-packets](bug-firewall-drops-our-own-packets.md): A stateful firewall dropped the pair's own packets.
 - [flapping-asp-is-left-inactive](bug-flapping-asp-is-left-inactive.md): An ASP that did not wait for its acknowledgements was left inactive.
 - [fleet-commands-stop](bug-fleet-commands-stop.md): One pair stopped the fleet's commands, and one file a gateway.
 - [fleet-passes-over-idle-spares](bug-fleet-passes-over-idle-spares.md): `fleet reload` and `fleet roll` passed over idle spares.
@@ -587,9 +591,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
 - [joins-count-as-crashes](bug-joins-count-as-crashes.md): Workers that merely started had good messages set aside as deadly.
 - [judge-strikes-returned-sends](bug-judge-strikes-returned-sends.md): The judge failed `twins-apart` by chance.
+- [judges-cry-wolf](bug-judges-cry-wolf.md): The outside judges failed sound storms, and excused two losses.
 - [key-change-deposes](bug-key-change-deposes.md): A change of key gave the mailbox to the twin.
 - [knock-hides-a-takeover](bug-knock-hides-a-takeover.md): A knock in an older arbiter kept the pair apart for good.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
+- [last-packet-of-a-former-primary](bug-last-packet-of-a-former-primary.md): A former primary's last packet.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-notice-is-discarded](bug-late-notice-is-discarded.md): A program that discards its work at `Deposed` lost failure notices.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
@@ -615,6 +621,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [names-repeat](bug-names-repeat.md): Two messages had one name.
 - [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.
 - [never-sent-is-revived](bug-never-sent-is-revived.md): A send that was called never sent arrived after a WAL was put back.
+- [new-peer-is-not-tried](bug-new-peer-is-not-tried.md): A new peer's way to the mate's address went untested for ten minutes.
 - [next-wal-lacks-the-gate](bug-next-wal-lacks-the-gate.md): A standby that was lost just after a WAL had been given up let messages be confirmed that no disk had.
 - [no-offer-in-an-older-arbiter](bug-no-offer-in-an-older-arbiter.md): A lone primary with an older arbiter got no spare.
 - [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
@@ -634,6 +641,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [one-trouble-hides-the-flaws](bug-one-trouble-hides-the-flaws.md): One trouble hid every flaw from `drain`.
 - [open-request-overtakes-data](bug-open-request-overtakes-data.md): A Disconnect-Peer or an ASP Inactive overtook earlier messages of its stream.
 - [options-that-left-a-read-unkept](bug-options-that-left-a-read-unkept.md): Two sets of options left a read with neither a receipt nor a list.
+- [outdated-machine-keeps-a-side](bug-outdated-machine-keeps-a-side.md): A machine that had missed the upgrade took a side, and kept it.
 - [owner-reads-on-after-a-reset](bug-owner-reads-on-after-a-reset.md): An owner or a worker read on beside its successor.
 - [parked-copies-lack-room](bug-parked-copies-lack-room.md): Last copies beyond the list's room died with the process.
 - [parked-copies-stay-in-a-spool](bug-parked-copies-stay-in-a-spool.md): Parked notices stayed in a spool as unsent.
@@ -762,6 +770,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [stale-spool-revives-entries](bug-stale-spool-revives-entries.md): A stale copy brought deleted entries back.
 - [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
+- [standby-applies-many-ends](bug-standby-applies-many-ends.md): A standby applies many costly ends in one turn.
 - [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
 - [standby-kept-out](bug-standby-kept-out.md): Used streams, or a backlog that stands, kept a returning standby out.
 - [standby-that-could-not-serve](bug-standby-that-could-not-serve.md): "Protected" though the standby had other settings.
@@ -779,6 +788,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [successor-waits-behind-its-stand-in](bug-successor-waits-behind-its-stand-in.md): A successor's first output waits behind all that its stand-in has queued.
 - [survivor-listens-elsewhere](bug-survivor-listens-elsewhere.md): The pair counted on a survivor that would not listen where the peers send.
 - [survivor-without-a-disk](bug-survivor-without-a-disk.md): "Protected" though the survivor could not write a WAL.
+- [switchover-drops-what-waits](bug-switchover-drops-what-waits.md): A switchover dropped the packets that the primary had read and not processed.
 - [table-copy-diverges](bug-table-copy-diverges.md): A worker's copy of the table stayed wrong, or lost a write as the lineage ended.
 - [table-refused-as-too-old](bug-table-refused-as-too-old.md): Two gateways of version 2 refused the table as too old.
 - [test-sends-before-the-route-is-there](bug-test-sends-before-the-route-is-there.md): A test of the kernel's part could send to an IPv6 address that had no route yet.

@@ -121,7 +121,9 @@ struct TableBudget {
 
   size_t limit = 256 * kMiB;
   size_t used = 0;
+  size_t parked = 0;  // Of that. Those messages outlast their legs, and then count for no backend.
 
+  bool may_park() const { return parked < limit / 2; }
   bool has_room() const { return used < limit; }
   bool HasRoomFor(size_t backends_bytes, size_t backends) const {
     return has_room() || backends_bytes < limit / backends;

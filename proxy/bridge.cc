@@ -268,7 +268,8 @@ Bridge::Flow Bridge::FromBackend(client::Message& message) {
 }
 
 bool Bridge::MayPark() {
-  return succession_.is_moving() && shared_.batch.format() >= FormatLevel::k3_1 && !Lacks(HasRoomInTable());
+  return succession_.is_moving() && shared_.batch.format() >= FormatLevel::k3_1 &&
+         !Lacks(shared_.budget.may_park() && HasRoomInTable());
 }
 
 void Bridge::GiveParked() {

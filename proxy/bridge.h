@@ -63,7 +63,8 @@ class Bridge final : private Succession::Ends {
   // Does what it can in this batch, and returns when it wants the next step though no event comes. It dials only if it
   // `has_port`: the peer's last bridge may still need that.
   Instant Step(bool has_port);
-  void SetSourcePort(uint16_t port);  // while it has no leg to a backend
+  void NoteReturnOfPeer() { is_peer_back_ = true; }  // Its next bridge waits for the source port.
+  void SetSourcePort(uint16_t port);                 // while it has no leg to a backend
 
   Association peer() const override { return peer_.id; }
   Association backend_leg() const { return backend_.id; }
@@ -203,6 +204,7 @@ class Bridge final : private Succession::Ends {
   std::string address_text_;
   bool is_changed_ = false;
   bool knows_protocol_ = false;
+  bool is_peer_back_ = false;
   Readers::Reader* reader_ = nullptr;  // of the leg to the backend, if that has copies
   uint64_t barrier_ = 0;               // behind the end of that leg
   Instant probed_at_ = kLongAgo;

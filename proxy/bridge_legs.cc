@@ -60,8 +60,10 @@ void Bridge::WatchBackend() {
     is_changed_ = true;
   }
   if (backend.died_at > backend_.opened_at) Leave(Leaving::kDead);
-  // A close waits for as long as the backend takes to read, so the operator must be able to end that too.
-  if (backend.sheds_peers() || (placement_.is_misplaced() && ending_ == exec::Ending::kNone)) Leave(Leaving::kAsked);
+  // A close waits for as long as the backend takes to read, unless the operator moves a peer that waits behind it.
+  const bool is_closing = ending_ != exec::Ending::kNone;
+  if (is_closing ? backend.sheds_peers() && is_peer_back_ : backend.sheds_peers() || placement_.is_misplaced())
+    Leave(Leaving::kAsked);
   if (leaving_ == Leaving::kNo) {
     if (is_ready() && backend.forgot_at > std::max(backend_.opened_at, probed_at_)) {
       probed_at_ = shared_.now;
@@ -69,7 +71,7 @@ void Bridge::WatchBackend() {
     }
     return;
   }
-  if (ending_ == exec::Ending::kNone) succession_.SetMoving(true);
+  if (!is_closing) succession_.SetMoving(true);
   if (!backend_.waiting.empty() && !leaving_since_) WakeAt(shared_.now);  // Those may be parked now.
   leaving_since_ = leaving_since_.value_or(shared_.now);
   if (leaving_ == Leaving::kDead || IsPast(*leaving_since_ + kLastAnswersWithin + shared_.settings.dead_after)) {

@@ -94,6 +94,10 @@ Pool::Slot& Pool::Enter(std::unique_ptr<Bridge> bridge) {
   std::vector<Slot*>& users = by_source_port_[slot.bridge->source_port()];
   const auto peer_of = [](const Slot* each) { return each->bridge->peer(); };
   users.insert(std::ranges::upper_bound(users, slot.bridge->peer(), {}, peer_of), &slot);
+  if (users.size() > 1) {
+    for (Slot* const earlier : std::span(users).first(users.size() - 1)) earlier->bridge->NoteReturnOfPeer();
+    Wake(*users.front());
+  }
   Wake(slot);
   return slot;
 }

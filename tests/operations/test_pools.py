@@ -174,6 +174,24 @@ def test_a_pool_that_one_machine_has_begun_is_added_on_the_other(pool):
     await_protection(site.a, site.b)
 
 
+def test_a_takeover_by_a_machine_that_lacks_a_new_pool_closes_none_of_its_peers(pool):
+    site = pool.site
+    pool.open_peers()
+    primary, standby = sorted((site.a, site.b), key=lambda each: each.status()["role"])
+    with_pool = standby.config.read_text()
+    standby.config.write_text(with_pool.replace("servers", "former"))
+    standby.kill()
+    standby.start()
+    eventually(lambda: standby.status().get("role") == "standby")
+    primary.kill()
+    eventually(lambda: standby.status()["role"] == "primary")
+    time.sleep(1)  # It looks for pools to wind up five times in that time.
+    standby.config.write_text(with_pool)
+    standby.ask("reload")
+    pool.assert_echoed(range(PEERS))
+    assert len(pool.events(CLOSED)) == 0
+
+
 def test_a_pool_that_leaves_the_files_by_restarts_closes_its_peers_and_frees_its_mailbox(pool):
     site = pool.site
     pool.open_peers()

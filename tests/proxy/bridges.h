@@ -33,9 +33,10 @@ inline BackendSettings BackendAt(const std::string& name, const char* address) {
 class TestBatch final : public Batch {
  public:
   using Batch::Batch;
-  bool HasRoom(Association association) override { return association != full; }
+  bool HasRoom(Association association) override { return association != full && !is_all_full; }
 
   Association full = 0;
+  bool is_all_full = false;
 };
 
 // Bridges before backends, on virtual time. The test plays both ends, and nothing is ever committed.

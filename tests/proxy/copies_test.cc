@@ -183,6 +183,21 @@ TEST_F(BehindItsBackend, PeerHasAllItsCopiesHeldWhileTheEndOfItsLegCannotBeReach
   EXPECT_TRUE(HoldsAll());
 }
 
+TEST_F(BehindItsBackend, PeersThatAreClosedOneAfterAnotherDoNotFillTheTable) {
+  settings.on_move = OnMove::kClose;
+  budget.limit = 8 * TableBudget::kOverhead;
+  batch.is_all_full = true;
+  for (int count = 0; count < 20; ++count) {
+    Bridge& bridge = Arrive();
+    Run(1ms);
+    Say(bridge, bridge.backend_leg(), Saying(kData));
+    EndLeg(bridge);
+    Run(200ms);
+  }
+  EXPECT_GT(budget.used, 0);
+  EXPECT_LE(budget.used, budget.limit);
+}
+
 TEST_F(BehindItsBackend, OrWhileAKilledProgramsKernelStillHasMessagesForIt) {
   OpenAndFallBehind();
   EndCheck();
@@ -203,15 +218,17 @@ TEST_F(Copying, UnreadMessagesAreListedWhenWeAbortTheirLeg) {
   EXPECT_THAT(Lost(), ElementsAre(leg));
 }
 
-TEST_F(Copying, ForcedDrainEndsACloseThatAHungBackendHoldsUp) {
+TEST_F(Copying, ForcedDrainCutsACloseShortOnlyIfThePeerWaitsBehindIt) {
   Bridge& bridge = OpenWithData();
   EndPeer(bridge);
   const auto is_abort = [](const auto& each) {
     return std::holds_alternative<Batch::Closing>(each) && std::get<Batch::Closing>(each).aborts;
   };
+  Run(1s);
+  backends.Execute({Command::Kind::kEmpty, {"one"}});
   Run(1min);
   EXPECT_TRUE(std::ranges::none_of(batch.requests(), is_abort));
-  backends.Execute({Command::Kind::kEmpty, {"one"}});
+  bridge.NoteReturnOfPeer();
   Run(2 * settings.dead_after);
   EXPECT_TRUE(std::ranges::any_of(batch.requests(), is_abort));
 }

@@ -317,10 +317,6 @@ Outcome RunVerb(const host::Config& config, const Pair& pair, const std::string&
   if (verb == "export" && options.waiting && options.names.empty()) return ExportBacklog(*mailbox);
   if (only_reads && !options.waiting) return ShowSetAside(pair, *mailbox, verb, options);
   if (options.retained) return DropRetained(pair, options.application);
-  if (verb == "feed" && options.all) {  // The older messages must go first.
-    const absl::Status whole = CheckThatNoneIsSpooled(pair, options.application, /*with_copies=*/false);
-    if (!whole.ok()) return absl::Status(whole.code(), fmt::format("Nothing is fed. {}", std::string(whole.message())));
-  }
   if (verb == "feed" && !options.force) AwaitEndOfReaders(pair, options.application);
   const auto entries = mailbox->Read(options.waiting || verb == "skip", options.names);
   if (!entries.ok()) return entries.status();

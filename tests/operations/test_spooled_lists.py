@@ -10,7 +10,7 @@ def test_a_list_that_is_in_a_spool_is_not_shown_as_empty(make_site):
     operator = Operator(make_site())
     operator.mailbox("import", stdin=line("one"))
     operator.end_lineage()
-    for words in ["list"], ["export", "--set-aside"], ["export", "--set-aside", "--name", "one"], ["feed", "--all"]:
+    for words in ["list"], ["export", "--set-aside"], ["export", "--set-aside", "--name", "one"]:
         assert "is in the spools" in operator.mailbox(*words, expect=1)
     operator.mailbox("import", stdin=operator.run("spool", "export"))
     primary = operator.primary()

@@ -85,6 +85,15 @@ TEST_F(LinuxWaits, WithJumboFrames) {
   EXPECT_LE(most_errors, kMostErrors);
 }
 
+// A parked probe lies outside the budgets, so its size is limited.
+// Fails with: (most_errors) <= (kMostErrors)
+TEST_F(LinuxWaits, KnownBugWithChunksLargerThanAJumboFrame) {
+  size = 20'000;
+  SendUpTo(400);
+  Run(30min);
+  EXPECT_LE(most_errors, kMostErrors);
+}
+
 TEST_F(LinuxWaits, WhileOurOwnCloseWaits) {
   SendUpTo(4000);
   gateway.engine().Shutdown(inbox().ups.front().id);

@@ -21,6 +21,7 @@ With four cores, two runs of six bursts each then kept the standby. One of them 
 
 **Cost.** If a load above the rated one begins after the standby has been starved, and is more than it takes, messages wait for as long as both last. Before, the standby was dropped after 2 s.
 
-**What stays.** `slowed-link` kept its standby in both of our runs, on eight cores and on four. Its one drop was on a machine with a load average of 100 or more. A link of 70 Mbit/s carries less than the rated load, so a standby behind it that is also starved is still dropped. Those are two faults, and the primary cannot tell which of them makes the messages wait.
+**What stays.** `slowed-link` kept its standby in both of our runs, on eight cores and on four. Its one drop was on a machine with a load average of 100 or more. A link of 70 Mbit/s carries less than the rated load, so a standby behind it that is also starved is still dropped. Those are two faults, and the primary cannot tell which of them makes the messages wait. `StandbyBehindASlowLink.KnownBug*` shows it.
+The standby could say whether the log waits for its cores, and be blamed only then. That was not built: a mistake would keep a standby that makes messages wait without end, and we had no rig with a starved standby to try it on.
 
 **Tests.** `UsualLoad.*`, and `Pair.StarvedStandbyIsKeptThroughABurstIfItCarriesTheUsualLoad`.

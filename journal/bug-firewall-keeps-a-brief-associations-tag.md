@@ -32,7 +32,9 @@ and the third had not drained after 57 s. Afterwards all three passed.
 ## What is left
 
 A predecessor that ends between the first answer and the second heartbeat leaves the same state. That is a round trip and a commit, or longer if that heartbeat is lost.
-A heartbeat with a wrong tag, just behind a true one, should mend any such state. It was not built, since the peer would see a new tag on a live association.
+A heartbeat with a wrong tag, just behind a true one, should mend any such state. It was not built, since the peer would see a new tag on a live association, which the third promise forbids.
+Nothing that we may send cures the state. The tracker replaces a tag only after a heartbeat that it finds strange, and ours all bear the tag that it has.
+The peer's own heartbeat can also leave the mirror of that state, with a stale tag towards the peer. Only a strange heartbeat *from the peer* would cure that one, so even the wrong tag would mend only half of the cases.
 
 The first drill, run again, lost one association for another known reason. It was closing, and its peer had not confirmed the primary's address.
 

@@ -91,7 +91,7 @@ With the real usrsctp on virtual time, 37 of 100 associations ended at the seven
 **Cost.** Peers other than usrsctp get three packets in each of their timeouts while memory is short, and a gap block at offset 1, which 3.3.4 advises against. No stack but these two was tried.
 Each change of primary in one stop of the application can add three chunks to each association, up to its own ceiling.
 
-**Left.** No chunk is parked that is larger than both a jumbo frame and our path MTU. usrsctp still [gives up a close](bug-closes-that-meet-a-dead-path.md) that waits.
+**Left.** No chunk is parked that is larger than both a jumbo frame and our path MTU (`LinuxWaits.KnownBugWithChunksLargerThanAJumboFrame`). It would take the 8 KiB of up to eight other associations. usrsctp still [gives up a close](bug-closes-that-meet-a-dead-path.md) that waits.
 
 ## While our own close waits
 

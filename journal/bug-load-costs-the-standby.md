@@ -58,3 +58,6 @@ With `realtime_priority = 0` and the second rule switched off there was a takeov
 Attacked: a standby that fell sick while the pair was quiet was excused for ever, and packets crowded out the log; both are mended. So was a link that fell to a tenth: in a drill messages waited 6.0 s, and now 2.2 s ([less](bug-slowed-link-chokes-peers.md) if the peers alone are too much for it). With no packet let through the standby under back-pressure, 1,000 seeds lost nothing. `surges` fails 14 of 130 seeds without the first fixes, and passed all but two of 8,000, then of 4,000 with a stricter check, and 1,200 with floods from the start and several faults.
 
 **How it ended.** The guessing above was [replaced](taking-no-more.md), and [starvation](starved-or-overloaded.md) has its own rule. `flood`, and gateways that share one full core with their arbiter, have not been run since.
+
+**On one core (K77).** After the work on the peak, `overload` with seed 1 passes. Through its four power cuts no association of 2,040 ended, and the worst wait was 745 ms. That is one run, and its test is no longer expected to fail.
+`sim.known_bug_full_core` still fails, since it offers more than its processor carries. No design makes such a load wait less than it lasts.

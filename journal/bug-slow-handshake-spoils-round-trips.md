@@ -47,7 +47,8 @@ Attacked: the samples without that rule withstood [the same runs](bug-late-sampl
 
 **Found by** the outside check `multihomed` 4902 with 40 churners. It had stalled for 10.1 s, and in another run two `tuned` peers aborted their closes after a fault of one path.
 
-**Cause.** Those handshakes had taken 1.5 and 3.3 s, and three times the latter is that stall. The peer's heartbeat to our second address leaves from its own second address, and often comes before that has answered ours.
+**Cause.** Those two handshakes had taken 1.5 and 3.3 s. The records of the stall were not kept, but three times the latter would fit it. The peer's heartbeat to our second address leaves from its own second address, and often comes before that has answered ours.
 We sent no samples to an address that was not confirmed, and the first heartbeat is the only chance.
 
 **Fix.** They then take the path of the handshake. `RoundTripSamples.TakeThePathOfTheHandshake*` is the test.
+With it, that seed passed: 16,521 closes were graceful and none was aborted, and the worst stall was 1.7 s. That is one run, and the 10.1 s had not come again in the run before the fix.

@@ -28,5 +28,6 @@ The true one behind it then takes usrsctp's long way, with a cumulative TSN that
 | A rejoin that reorders nothing | The network may reorder too. The relayed and the direct packets take different ways, so the primary would have to hold the direct ones back. |
 
 **Cost.** No packet. Three SACKs after each disorder or takeover are 20 bytes longer, and only on busy associations. Every other SACK costs two comparisons.
+With the other fixes of that time, `pair_speed` at the rated load counts 0.3% more instructions than on 11088ba9, and the same packets.
 
 **Tests.** `OvertakenPacket.*` have the real usrsctp on virtual time. Its window stayed at 30 messages for 50 round trips.

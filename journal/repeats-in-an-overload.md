@@ -101,3 +101,22 @@ We mended nothing. The peers send up to 190,000 packets a second, and usrsctp ne
 - **Sends starve at the floor,** at a tenth of the messages, since the peers' timers come first.
 - **One thread sends for only 1 ms of a turn,** however long the backlog is. It reads for up to 3 ms.
 - **The simulator has no cost of sending apart from the making,** so it cannot show any of this. Its syncs and rounds played no part.
+
+## 3.1.0 beside 3.0.0
+
+One run had ended 202 associations, against 5 and 0 before the work on the peak. So we ran a88c4fc7 and 11088ba9 in turn, under the same drill, on a machine that was busy with other work.
+
+    tools/overload.py 100 --seconds 6 --cores 1 --peers 48 --workers 2 --associations 20000 --steal 50 --seed N
+
+| seed | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 4 | 4 | median |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ended, with 3.0.0 | 11 | 0 | 73 | 3 | 20 | 466 | 138 | 471 | 411 | 73 |
+| with 11088ba9 | 100 | 8 | 321 | 0 | 222 | 455 | 233 | 582 | 289 | 233 |
+| carried inbound, thousands a second, with 3.0.0 | 13 | 10 | 16 | 11 | 4 | 11 | 14 | 10 | 6 | 11 |
+| with 11088ba9 | 16 | 2 | 1 | 2 | 0 | 4 | 2 | 1 | 1 | 2 |
+
+So 3.0.0 ends hundreds too, and one seed gave it 73 and 471. **But 11088ba9 ended more in six pairs of nine, and carried less inbound in eight.** We have not traced that. No message was wrong, and the standby stayed.
+
+In both captures the peers sent about 130,000 packets of DATA a second, two thirds of them to the standby, and 40,000 heartbeats. The standby answered its 20,000. The primary's own address sent only 5,000 to 20,000 packets a second in all.
+
+**Left to try.** The standby could give the signs of life for the repeats that it gets, and relay none that its copy already has. It was not built.

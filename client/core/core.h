@@ -53,6 +53,7 @@ class Core {
   bool HasRoom(Association association);
   size_t SendBufferOf(Association association) const { return current_ ? current_->SendBufferOf({association}) : 0; }
   size_t SendQueueOf(Association association) const { return current_ ? current_->SendQueueOf({association}) : 0; }
+  std::optional<PrimaryClock> ReadPrimaryClock(Instant now) const;
   void SetReserve(bool open);
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);

@@ -153,6 +153,10 @@ class ThreadedClient : public Client {
     return core_.SendQueueOf(association);
   }
   std::string pair() const override { return pair_; }
+  std::optional<PrimaryClock> ReadPrimaryClock() override {
+    const std::lock_guard lock(mutex_);
+    return core_.ReadPrimaryClock(Now());
+  }
   void OpenReserve() override {
     const std::lock_guard lock(mutex_);
     core_.SetReserve(true);

@@ -251,6 +251,7 @@ void Commits::Commit(Kind kind) {
       has_moved_on = true;
     }
     if (is_awaited()) context_.uplink->client().Hurry();
+    if (HasRepeatable()) context_.uplink->checkpoint().clock = context_.clocks.latest();
     const Uplink::Outcome outcome = context_.uplink->Commit({kind == Kind::kClean, collected_, HasAllWrites()});
     if (has_moved_on && outcome != Uplink::Outcome::kAsAsked) cadence_.OnRead(context_.now);  // They need another rest.
     if (outcome == Uplink::Outcome::kTableFull) context_.receipts.MakeRoom();

@@ -56,6 +56,7 @@ struct Context {
   Succession succession;
   Forwards forwards;
   SipLinks sip_links;
+  Clocks clocks;
   Waiters waiters{[this] { commits.OnStir(); }};
   std::optional<Uplink> uplink;  // until it has left
 

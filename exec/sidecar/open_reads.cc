@@ -68,11 +68,13 @@ OpenReads::Read& OpenReads::Add(Id id, Read read) {
 }
 
 // What this program has listed in an earlier lineage could have an id that the new table uses.
-void OpenReads::Inherit(std::map<Id, Read> reads) {
+void OpenReads::Inherit(std::map<Id, Read> reads, int64_t clock_lead) {
   for (auto& [id, read] : reads) {
     Drop(id);
     read.place = Place::kTable;
     read.is_unread = true;
+    read.time += clock_lead;
+    if (clock_lead != 0) NoteChange(id, read);
     Add(id, std::move(read));
   }
 }

@@ -87,7 +87,7 @@ class OpenReads {
 
   // The reads that a table has, each still to be given or dropped. Entries that are not ours are passed over.
   static std::map<Id, Read> Decode(const client::Entries& table);
-  void Inherit(std::map<Id, Read> reads);
+  void Inherit(std::map<Id, Read> reads, int64_t clock_lead = 0);  // Their times are moved on by so many seconds.
   // It is consumed elsewhere, and waits for its turn.
   Id AddUnread(Stored stored, Read::Place place = Read::Place::kTable);
   Id FindUnread(const client::MessageName& name) const;

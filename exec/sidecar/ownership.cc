@@ -22,7 +22,7 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   Log("This program is the owner, and inherits {} associations.{}", resumed.associations.size(),
       predecessors.settled ? "" : " Its predecessor vanished.");
 
-  context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports};
+  context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports, .clock = context_.clocks.latest()};
   stale_ports_end_ = kNever;
   context_.succession.Enter(Replaying(context_.settings.claim_within));
   context_.replays.OnResumed();
@@ -34,7 +34,7 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
     if (const AssociationRef owner = context_.associations.Find(entry.association))
       owner->sequence_numbers.Inherit(entry);
   }
-  context_.receipts.Inherit(resumed.table);
+  context_.receipts.Inherit(resumed.table, context_.clocks.LeadOver(predecessors.clock));
   context_.lifecycle.CatchUp([this] {
     is_caught_up_ = true;
     const Instant deadline = stale_ports_end_ = Now() + context_.settings.claim_within;

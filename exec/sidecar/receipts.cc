@@ -54,8 +54,8 @@ void Receipts::ListUntilReceipt(Id id, Reason reason) {
 
 // The messages come ahead of all that is unconsumed, in the order in which they were first read. An answer to a forward
 // is given only with its request, and as the server has sent it.
-void Receipts::Inherit(const client::Entries& table) {
-  open_.Inherit(OpenReads::Decode(table));
+void Receipts::Inherit(const client::Entries& table, int64_t clock_lead) {
+  open_.Inherit(OpenReads::Decode(table), clock_lead);
   std::vector<client::Message> given;
   for (const Id id : Select([](Id, const Read& read) { return read.is_unread; })) {
     const Read* const read = open_.Find(id);

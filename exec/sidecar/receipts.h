@@ -28,7 +28,8 @@ class Receipts {
 
   explicit Receipts(Context& context);
 
-  void Inherit(const client::Entries& table);  // after the associations
+  // After the associations. Our wall clock is so many seconds ahead of the predecessor's.
+  void Inherit(const client::Entries& table, int64_t clock_lead);
   // For a message that comes from the table, and so has no sequence number. If not, it has been set aside.
   bool MayGiveAgain(const client::Message& message);
   uint16_t SsnOf(const client::MessageName& unread) const;

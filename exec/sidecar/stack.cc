@@ -101,7 +101,10 @@ void Stack::OnEvent(client::Event event) {
                  [&](const client::Up& up) { context_.lifecycle.OnUp(up, event.sequence, /*inherited=*/false); },
                  [&](const client::Answered& answered) { context_.lifecycle.OnAnswered(answered); },
                  [&](const client::Writable&) { context_.uplink->Retry(); },
-                 [&](const client::Resumed& resumed) { context_.ownership.OnResumed(resumed); },
+                 [&](const client::Resumed& resumed) {
+                   CompareClocks();
+                   context_.ownership.OnResumed(resumed);
+                 },
                  [&](const client::Deposed&) { context_.ownership.OnDeposed(); },
                  [&](const client::Lost&) { context_.ownership.OnLost(); },
                  [&](const client::Refused& refused) { Log("{} refuses us: {}.", refused.endpoint, refused.reason); },
@@ -137,6 +140,7 @@ void Stack::Tick() {
     if (socket.awaits_room) context_.sockets.QueueForFeeding(socket);  // It may have been memory that was short.
   }
   if (!context_.succession.Is<Settling>()) CloseDropped();
+  CompareClocks();
   context_.receipts.Tick();
   ComplainOfNoRest();
   context_.aside.Tick();
@@ -147,6 +151,11 @@ void Stack::Tick() {
   context_.uplink->Retry();
   context_.replays.Tick();
   context_.lifecycle.Tick();
+}
+
+void Stack::CompareClocks() {
+  if (const auto clock = context_.uplink ? context_.uplink->client().ReadPrimaryClock() : std::nullopt)
+    context_.clocks.Note({clock->lineage, clock->epoch, time(nullptr) - clock->time / 1s});
 }
 
 void Stack::ComplainOfNoRest() {

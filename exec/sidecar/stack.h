@@ -40,6 +40,7 @@ class Stack {
   void OnEvent(client::Event event);
   Instant PaceGateway();
   void Tick();
+  void CompareClocks();
   void ComplainOfNoRest();
   void CloseDropped();
 

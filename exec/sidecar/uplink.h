@@ -5,6 +5,7 @@
 
 #include "hitless/client.h"
 #include "sidecar/association.h"
+#include "sidecar/clocks.h"
 #include "sidecar/counters.h"
 #include "sidecar/sip_links.h"
 
@@ -15,12 +16,14 @@ struct ApplicationCheckpoint {
   bool settled = true;          // it has left in good order
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
   std::vector<SipLinks::Unanswered> sip_requests;
+  Clocks::Offset clock;  // by which the open reads bear their times
 
   friend bool operator==(const ApplicationCheckpoint&, const ApplicationCheckpoint&) = default;
   static void Fields(auto& self, auto&& visit) {
     uint32_t maybe_lost = 0;  // Only a sidecar of 2.0.1 reads these two.
     bool marks_reads = true;
-    visit(self.settled, maybe_lost, self.ports, Appended(marks_reads), Appended(self.sip_requests));
+    visit(self.settled, maybe_lost, self.ports, Appended(marks_reads), Appended(self.sip_requests),
+          Appended(self.clock));
   }
 };
 

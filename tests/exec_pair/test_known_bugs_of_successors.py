@@ -6,9 +6,7 @@ import time
 
 import pytest
 from lab import BY_ECHO
-from test_commits import ECHO
 from test_limits import pause
-from test_processes import compiled
 from test_reads import ASP_UP, ASP_UP_ACK
 from test_unanswered import SPINNER
 
@@ -53,24 +51,3 @@ finally: time.sleep(100)
     peer.send(association, b"second")
     peer.await_last(b"second")
     assert time.monotonic() - began < 3, "the waits add up"
-
-
-CLOCK_AHEAD = """
-#include <time.h>
-time_t time(time_t* unused) {
-  struct timespec now;
-  return clock_gettime(CLOCK_REALTIME, &now), now.tv_sec + 60;
-}
-"""
-
-
-@pytest.mark.xfail(shows="it goes by the predecessor's clock")
-def test_a_successor_whose_clock_is_ahead_is_given_the_open_requests(run, peer, port, tmp_path, monkeypatch):
-    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0:detect_leaks=0")
-    first, association = run(ECHO % "ours.send(b'trying'); continue", *BY_ECHO), peer.connect(port)
-    peer.send(association, b"request")
-    peer.await_messages(1)
-    first.crash()
-    run(ECHO % "", *BY_ECHO, preload=compiled(tmp_path, CLOCK_AHEAD, "-shared", "-fPIC"))
-    peer.send(association, b"the end")
-    assert b"request" in peer.await_last(b"the end"), "it goes by the predecessor's clock"

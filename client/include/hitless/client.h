@@ -113,6 +113,8 @@ class Client {
   virtual size_t SendQueueOf(Association /*association*/) { return 0; }
   // Its name, wherever that was found: see Options::pair.
   virtual std::string pair() const { return {}; }
+  // As of its last word, which it gives every 50 ms. Nothing while no primary is heard.
+  virtual std::optional<PrimaryClock> ReadPrimaryClock() { return std::nullopt; }
 };
 
 const char* Describe(Status status);

@@ -430,6 +430,13 @@ struct Figures {
   std::vector<PathFigures> paths;
 };
 
+// Two readings can be compared only if they are of the same lineage and epoch, by whichever instances.
+struct PrimaryClock {
+  uint64_t lineage = 0;
+  uint64_t epoch = 0;
+  std::chrono::nanoseconds time{};
+};
+
 struct Event {
   std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
                PathChanged, Reachability, WalResumed, TableChanged, SpoolWaits>

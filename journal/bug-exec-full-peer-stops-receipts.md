@@ -11,3 +11,5 @@ Found by the outside test of `hitless exec` (exec-10). **It is not mended.**
 **What helps.** `answer` finishes each message by itself. osmo-stp, with which this showed too, now declares that.
 
 **Tests.** `test_a_peer_without_room_holds_up_no_receipt_if_its_messages_are_dropped` is expected to fail. `test_a_program_that_keeps_messages_for_a_peer_without_room_does_not_rest` guards the other side.
+
+**Why no design tells them apart.** One program drops the refused message, and the other keeps it and the later ones for that peer. Until the second tries again, which may be at any time, they make the same calls with the same bytes. So "in doubt" is all that can be known of either. Not to refuse the send would take unbounded room.

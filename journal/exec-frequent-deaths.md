@@ -30,3 +30,6 @@ It gained less than we had hoped. These are single runs of osmo-stp with 2,000 a
 | --- | --- | --- |
 | 1 million | 2.5 s | 2.6 s |
 | 2.7 to 3.0 million | 5.6 s | 5.6 and 4.4 s |
+
+**A further attempt, not kept.** The sidecar took nothing at all from the gateway while replays made progress. Behind 1.6 million messages, on three busy cores, osmo-stp served after 3.2 and 3.9 s, against 3.8 and 3.9 s without the change. With almost no backlog it took 2.0 s.
+To leave the backlog with the pair after that would bound the memory. But the gateway lets a quiet peer overtake only a *flood*, and a backlog that is spread evenly is none. A new peer's first message, or the answer to a `connect`, would then wait until the program had read it all, which took over a minute here. So this still needs a gateway that delivers by association.

@@ -503,10 +503,16 @@ class Site:
 
         return sorted(s["role"] for s in list(self.status.values()) if counts(s)) == ["primary", "standby"]
 
+    def is_for_the_operator(self, spool):
+        """Sends that a library has parked. check.cc demands that their process has gone."""
+        return not self.s.sockets and spool["application"] == "check/aside" and spool["sends"] and not spool["messages"]
+
     def whole(self):
         steady = self.s.associations // self.s.peers * self.s.peers
         return self.protected() and all(
-            s.get("arbiter_reachable") and s.get("associations", 0) >= steady and not s.get("spools")
+            s.get("arbiter_reachable")
+            and s.get("associations", 0) >= steady
+            and all(map(self.is_for_the_operator, s.get("spools", ())))
             for s in list(self.status.values())
             if s
         )

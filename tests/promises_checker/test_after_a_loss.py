@@ -10,6 +10,7 @@ from test_planted_errors import (
     DIAL_FAILED,
     DOWN,
     FRESH,
+    FROM_GATEWAY,
     FROM_SPOOL,
     INHERITED,
     LINEAGE,
@@ -28,6 +29,7 @@ from test_planted_errors import (
 
 CONNECTED = 1 << 16 | 50000
 SECOND = 1_000_000_000
+WIRE_OTHER, ABORT, SHUTDOWN_COMPLETE, REFLECTED = 16, 6, 14, 1
 
 
 def commit(run, log, number, is_accepted=True):
@@ -181,3 +183,24 @@ def test_the_ledger_takes_no_twin_for_the_last_because_it_heard_late(is_shown):
     commit(run, "twin2", 1)
     run.add("twin1", ACCEPTED, id=1)
     assert ("checkpoint_never_shown" in run.findings_of_the_ledger()) == (not is_shown)
+
+
+@pytest.mark.parametrize("last", ["app1", "app2"])
+def test_a_send_stays_parked_only_if_its_process_has_gone(last):
+    run = Run()
+    run.resume("app1")
+    run.message("app1", SEND, 1)
+    run.add("app1", LOST)
+    run.resume(last, flags=FRESH)
+    run.parked = [1]
+    assert ("parked_copy_stays" in run.findings()) == (last == "app1")
+
+
+@pytest.mark.parametrize("complete, abort", [(0, REFLECTED), (0, 0), (FROM_GATEWAY, REFLECTED), (REFLECTED, REFLECTED)])
+def test_an_abort_ends_nothing_only_if_it_answers_a_stray_packet_behind_its_senders_close(complete, abort):
+    run = Run()
+    run.add("wire", WIRE_OTHER, stream=SHUTDOWN_COMPLETE, flags=complete)
+    run.add("wire", WIRE_OTHER, stream=ABORT, flags=abort)
+    run.time += SECOND
+    run.add("peer", DOWN)
+    assert ("abort_from_peer" in run.findings()) == ((complete, abort) != (0, REFLECTED))

@@ -8,7 +8,8 @@ Found by the outside test of the connectors in 3.1.0: connect-1.
 
 **Fix.** Those two exceptions are gone: once a leg has ended, its messages are parked for any peer. The end can still be hidden if the table is full, or if the killed program's kernel has more to send than we take. So a leg whose messages wait has all its copies held, if it has ended or its backend's check was lost.
 
-**A bug of the fix,** which its outside test found as succession-1. Parked messages outlast their leg, and then counted for no backend's share, so closed legs could fill the table and stop the pool. They may now take half of its budget.
+**Two bugs of the fix,** from its outside test. The time of the check's loss was not stored, so a switchover ended the hold, and 85 of 150 messages were lost (succession-4). The backend's entry now has the newest leg that is older than such a loss.
+And succession-1: parked messages outlast their leg, and then counted for no backend's share, so closed legs could fill the table and stop the pool. They may now take half of its budget.
 
 **Not chosen.** To hold the copies of every leg that waits would keep all the traffic of a slow peer for 72 hours.
 

@@ -22,10 +22,12 @@ struct Backend {
     bool is_meeting_place = false;  // of the peers that go together
     bool has_left_file = false;     // So it serves again if it is put back.
     HealthCheck::Terms check_terms;
+    Association last_leg_in_doubt = 0;  // It and the older legs may be those of a process that has gone.
 
     static void Fields(auto& self, auto&& visit) {
       visit(self.settings, self.mode, self.health, self.is_added, self.check, Appended(self.id),
-            Appended(self.is_meeting_place), Appended(self.has_left_file), Appended(self.check_terms));
+            Appended(self.is_meeting_place), Appended(self.has_left_file), Appended(self.check_terms),
+            Appended(self.last_leg_in_doubt));
     }
   };
 
@@ -35,6 +37,7 @@ struct Backend {
   size_t legs = 0;           // that are up, and that their peers are not leaving
   size_t legs_together = 0;  // among those, of peers that go together
   size_t owed_bytes = 0;     // of its peers, in the table
+  Association newest_leg = 0;
   HealthCheck check;
   DialPace pace;
   Instant died_at = kLongAgo;    // It was silent for too long, so every association that is older is given up.

@@ -65,6 +65,10 @@ void Backends::OnFinding(Backend& backend, HealthCheck::Finding finding) {
   }
   backend.check.NoteLoss(now_);
   has_news_ = true;
+  if (backend.record.last_leg_in_doubt < backend.newest_leg) {
+    backend.record.last_leg_in_doubt = backend.newest_leg;
+    Save(backend);
+  }
   if (backend.legs != 0 && (finding != kEnded || !backend.check.was_brief())) readers_.Doubt();
   readers_.OnDeathOf(backend.id());
 }

@@ -19,6 +19,7 @@ constexpr Second kMoveHasHeldAfter = 10;
 }  // namespace
 
 void Bridge::CountAtBackend() {
+  if (Backend* const backend = placement_.backend()) backend->newest_leg = std::max(backend->newest_leg, backend_.id);
   placement_.Count(backend_.is_up() && leaving_ == Leaving::kNo, owed_.bytes() + parked_.bytes());
 }
 
@@ -109,7 +110,7 @@ bool Bridge::NeedsProofOfClose() const { return !WhyNoMove() && !succession_.is_
 
 // A killed program's leg ends only once we have taken all that it had sent.
 bool Bridge::MayHaveEnded() const {
-  return !backend_.is_up() || placement_.backend()->check.lost_at() > backend_.opened_at;
+  return !backend_.is_up() || backend_.id <= placement_.backend()->record.last_leg_in_doubt;
 }
 
 // A kernel ends the associations of a killed process as if that had closed them, but it ends the check's too.

@@ -175,6 +175,7 @@ OUTSIDE_SCRIPTS = [
     mended("registration_is_swallowed", "--order"),
     mended("release_hangs"),
     mended("reload_leaves_the_old_patience"),
+    mended("removed_pool_keeps_its_list"),
     mended("removed_pool_keeps_its_peers"),
     mended("removed_pool_leaves_its_table"),
     mended("renamed_nodes_change_sides"),
@@ -207,6 +208,7 @@ OUTSIDE_SCRIPTS = [
     mended("stp_delivers_dropped_data_late"),
     mended("swapped_identifier"),
     mended("table_full_when_empty"),
+    mended("takeover_drops_the_hold_of_a_hidden_end"),
     mended("too_many_moves"),
     mended("too_many_moves", "loss"),
     mended("trace_keeps_the_folder"),
@@ -216,6 +218,7 @@ OUTSIDE_SCRIPTS = [
     mended("unreadable_sector_in_an_unused_file"),
     mended("unreadable_sector_in_the_wal"),
     mended("waiting_export_shifts"),
+    mended("withheld_answers_stay_listed"),
 ]
 
 

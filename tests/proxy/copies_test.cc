@@ -208,6 +208,18 @@ TEST_F(BehindItsBackend, OrWhileAKilledProgramsKernelStillHasMessagesForIt) {
   EXPECT_FALSE(HoldsAll()) << "The leg has outlasted what a dead one can.";
 }
 
+TEST_F(BehindItsBackend, AndStillAfterATakeover) {
+  Bridge& bridge = OpenAndFallBehind();
+  EndCheck();
+  Run(2s);
+  readers.Load({.leg = bridge.backend_leg(), .backend = "one"});
+  readers.Open(bridge.backend_leg(), "one").hidden_before = 0;
+  TakeOver(bridge);
+  Say(bridge, bridge.backend_leg(), Saying(kData));
+  Run(2s);
+  EXPECT_TRUE(HoldsAll());
+}
+
 TEST_F(Copying, UnreadMessagesAreListedWhenWeAbortTheirLeg) {
   Bridge& bridge = OpenWithData();
   const Association leg = bridge.backend_leg();

@@ -12,6 +12,6 @@ Found by the outside test of the connectors (connect-7). Status: mended.
 
 **Rejected.** To set them aside: each restart under load would raise an alert. A mark in the ring's block: the copy would still leave with the ring.
 
-**Cost.** A block of them amid the ring's ends a file early, if they move to the disk. A primary of 3.0.0 takes that run for the program's, until it next hears of the real one, within a second.
+**Cost.** A block of them amid the ring's ends a file early, if they move to the disk. A primary of 3.0.0 takes that run for the program's, until it next hears of the real one. That is within a second, once the program has read something.
 
 **Test.** `test_a_void_message_is_in_doubt_while_the_successor_runs_and_until_it_is_dropped`.

@@ -6,7 +6,7 @@ Found by reading, as a lead of 3.1.0, and by the outside test of the connectors 
 
 **Cause.** Only an association that had been *reset* refused such messages, and only those for the program.
 
-**Fix.** `feed` refuses each NGAP or S1AP message that has a UE's identifiers, feeds the others, and fails. It knows them by the payload protocol or the well-known port. That covers a pool's messages too.
+**Fix.** `feed` refuses each NGAP or S1AP message that has a UE's identifiers or belongs to a Reset, feeds the others, and fails. It knows them by the payload protocol or the well-known port. That covers a pool's messages too.
 
 **Rejected.** To allow it on the same association under `--on-succession keep`. The UE's connection may have ended meanwhile, and nothing shows that.
 

@@ -45,7 +45,10 @@ bool IsAboutUe(ByteView message, uint32_t payload_protocol, uint16_t one_port, u
   };
   const Protocol by_port = fits(kNgapPort) ? Protocol::kNgap : fits(kS1apPort) ? Protocol::kS1ap : Protocol::kNone;
   const Protocol protocol = Recognize(message, payload_protocol, one_port, other_port, by_port);
-  return IsRan(protocol) && UeConnectionOf(protocol, message).role != UeConnection::Role::kNone;
+  if (!IsRan(protocol)) return false;
+  const Move::Kind kind = Classify(protocol, message).kind;
+  return kind == Move::Kind::kReset || kind == Move::Kind::kResetAcknowledge ||
+         UeConnectionOf(protocol, message).role != UeConnection::Role::kNone;
 }
 
 bool IsSignaling(uint32_t payload_protocol) {

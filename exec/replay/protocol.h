@@ -76,7 +76,8 @@ struct Announced {
 // port.
 Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port,
                    Protocol known = Protocol::kNone);
-// Whether it is a message of NGAP or S1AP that has a UE's identifiers, by its payload protocol or by a well-known port.
+// Whether it is a message of NGAP or S1AP that has a UE's identifiers, or is part of a Reset, by its payload protocol
+// or by a well-known port.
 bool IsAboutUe(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port);
 // Whether the identifier is that of a signaling protocol, each of whose messages stands alone.
 bool IsSignaling(uint32_t payload_protocol);

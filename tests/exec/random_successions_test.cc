@@ -95,7 +95,10 @@ class Network {
     for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) {
       StepNode();
       StepCore();
-      if (std::ranges::any_of(paths_, [](const Path& each) { return each.reset && each.reset->failure(); })) Connect();
+      if (std::ranges::any_of(paths_, [](const Path& each) { return each.reset && each.reset->failure(); })) {
+        ++shutdowns_;
+        Connect();
+      }
     }
   }
 
@@ -125,6 +128,7 @@ class Network {
   Duration Draw(Duration most) { return most * (random_() % 1000) / 1000; }
   bool Happens(uint32_t once_in) { return random_() % once_in == 0; }
   size_t TakeServed() { return std::exchange(served_, 0); }
+  size_t shutdowns() const { return shutdowns_; }
   size_t misdirected() const { return misdirected_; }
 
  private:
@@ -222,16 +226,18 @@ class Network {
   Instant node_runs_at_;
   std::map<uint8_t, Ue> nodes_ues_, cores_ues_;
   uint32_t subscribers_ = 0;
+  size_t shutdowns_ = 0;
   size_t served_ = 0;
   size_t misdirected_ = 0;
 };
 
 TEST(RandomSuccessions, GiveNoSubscriberTheMessageOfAnotherAndServeNewOnes) {
-  for (uint32_t seed = 1; seed <= 210; ++seed) {
+  for (uint32_t seed = 1; seed <= 330; ++seed) {
+    const bool reads_in_time = seed <= 210;
     Network network(seed);
     for (int succession = 0; succession < 5; ++succession) {
       network.Run(network.Draw(network.Happens(2) ? 1s : 6s));
-      if (network.Happens(5)) network.StopReading(network.Draw(12s));
+      if (!reads_in_time && network.Happens(3)) network.StopReading(network.Draw(12s));
       network.Succeed();
       network.Run(network.Draw(500ms));
       if (network.Happens(3)) network.PauseNode(network.Draw(12s));
@@ -241,6 +247,7 @@ TEST(RandomSuccessions, GiveNoSubscriberTheMessageOfAnotherAndServeNewOnes) {
     network.TakeServed();
     network.Run(25s);
     ASSERT_EQ(network.misdirected(), 0) << "seed " << seed;
+    ASSERT_FALSE(reads_in_time && network.shutdowns() != 0) << "seed " << seed;
     ASSERT_NE(network.TakeServed(), 0) << "seed " << seed;
   }
 }

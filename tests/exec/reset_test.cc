@@ -274,6 +274,15 @@ TEST(RadioNodesTest, ALaterSetupLeavesTheFormerAssociationsBehind) {
   EXPECT_TRUE(nodes.JoinedBy(kNgap, Pdu(0, kNodesUpdate, {{27, {2}}})).empty());
 }
 
+TEST(AboutUe, AResetIsSinceItEndsConnectionsThatMayBeNewOnes) {
+  for (const Bytes& each : {About(1), Pdu(0, kReset, {{88, {0x40, 0, 0x40, 1}}}), kAcknowledgement}) {
+    EXPECT_TRUE(IsAboutUe(each, 60, 1, 2));
+    EXPECT_TRUE(IsAboutUe(each, 0, 1, 38412));
+    EXPECT_FALSE(IsAboutUe(each, 0, 1, 2));
+  }
+  EXPECT_FALSE(IsAboutUe(kProbe, 60, 1, 2));
+}
+
 // As Wireshark decodes them: the identifiers are 0x010203 and 0x0405.
 TEST(Release, HasBothIdentifiersWhateverTheirLengths) {
   const Bytes ngap = Pdu(0, kUplink, {{10, {0x40, 1, 2, 3}}, {85, {0x40, 4, 5}}});

@@ -174,7 +174,11 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   has_met_others_than_backends_ |= !is_leg;
   peer.relies_on_adoption |= !IsSteeredWithoutAdoption(tcb.steering.offered, tcb.group.peer_failover);
   peer.name = sctp::NameOfPeer(tcb);
+  if (peer.seen_in_pass == 0) peer.met_at = context_.watch.awake();
   peer.seen_in_pass = pass_;
+  for (const sctp::PeerAddress& address : tcb.addresses.list) {
+    if (Way* const way = address.confirmed ? peer.WayTo(address.ip) : nullptr) way->confirmed_in_pass = pass_;
+  }
   peer.seen_at = context_.watch.awake();
   peer.is_required |= pass_ <= first_pass_;
   const std::optional<Side> was_unheard = std::exchange(peer.unheard, std::nullopt);
@@ -268,7 +272,10 @@ void PeerProbes::WalkOn(const sctp::Store& store) {
       next = table_.peers.size() > kWitnessesKept ? table_.peers.erase(next) : std::next(next);
       continue;
     }
-    for (Way& way : peer.ways) Settle(peer, way);
+    for (Way& way : peer.ways) {
+      if (way.confirmed_in_pass + 1 < pass_) way.unconfirmed_at = context_.watch.awake();
+      Settle(peer, way);
+    }
     Settle(peer, peer.any);
     SettleWall(peer);
     if (can_send() && IsDue(store, key, peer) && ++rounds > 0) Probe(store, peer);

@@ -206,7 +206,8 @@ void PeerTable::Judge(Peer& peer) {
   survey_.lags_behind_holder |= shuns_us && peer.any.rows[0].Doubts(self_, watch_.awake());
   // Each search for a lost peer moves the address, and where both machines lose much, a few failures are chance.
   if (shuns_us && peer.any.rows[0].failures(Other(self_)) > (loss.is_wary() ? 3 : 1) * kQuickRetries) {
-    survey_.lost_peer_answered_at = std::max(survey_.lost_peer_answered_at, peer.answered_at);
+    // Its handshake counts as an answer, for that may have passed only because the address was on loan.
+    survey_.lost_peer_answered_at = std::max({survey_.lost_peer_answered_at, peer.answered_at, peer.met_at});
     survey_.awaits_second_trial |= HolderFailsOn(peer, loss) && !peer.any.rows[0].Blames(Other(self_), watch_.awake());
   }
   const auto is_known = [&](const Way& way) { return SettledOutcome(peer, way, Other(self_)).has_value(); };
@@ -303,7 +304,8 @@ void PeerTable::JudgeNetwork(const Peer& peer, const Way& way) {
   const bool lives = std::min(any.failures(Side::kA), any.failures(Side::kB)) < kQuickRetries &&
                      watch_.AwakeSince(any.returned_at) >= kTimeToFindNeighbour;
   const bool is_dead = row.IsSilentToBoth() && std::min(row.failures(Side::kA), row.failures(Side::kB)) > kQuickRetries;
-  if (is_dead && !lives) return;
+  // No association would try a way that only an earlier one has confirmed.
+  if (is_dead && (!lives || watch_.AwakeSince(way.unconfirmed_at) < kTimeToFindNeighbour)) return;
   for (const sctp::Route& route : way.routes)
     survey_.network_is_down.try_emplace(OwnAddressBeside(route.local), true).first->second &= is_dead;
 }

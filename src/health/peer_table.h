@@ -45,8 +45,10 @@ class PeerTable {
     std::vector<sctp::Route> routes;  // Any of them will do.
     bool should_work = false;         // Otherwise it counts only towards its peer.
     bool is_in_use = true;            // by the association that was last probed, and not only by an earlier one
-    AwakeTime listed_at;              // by an association
-    std::array<Row, 2> rows;          // on an association, and stateless
+    uint64_t confirmed_in_pass = 0;   // over the associations, by any of them
+    AwakeTime unconfirmed_at = kLongAgoAwake;  // when a pass last found none that had
+    AwakeTime listed_at;                       // by an association
+    std::array<Row, 2> rows;                   // on an association, and stateless
     // Since when this machine has been blamed for passing only small packets.
     std::optional<AwakeTime> narrow_since;
     // When an answer to the mate's address last came straight to this machine: one of any size, and a full-size one.
@@ -89,6 +91,7 @@ class PeerTable {
     uint64_t reassured_in_pass = 0;
     AwakeTime reassured_at = kLongAgoAwake;  // when that began
 
+    AwakeTime met_at = kLongAgoAwake;  // with its first association
     AwakeTime seen_at = kLongAgoAwake;
     AwakeTime probed_at = kLongAgoAwake;
     AwakeTime answered_at = kLongAgoAwake;  // to either machine

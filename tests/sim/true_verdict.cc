@@ -101,7 +101,9 @@ class Examination {
       run_.Count("verdict: crash behind rules that it calls harmless");
       site_.circumstances.single_faults = true;
       start_clock();
+      const Action let_strangers_come = KeepStrangersAway();
       Crash();
+      let_strangers_come();
       site_.circumstances.single_faults = false;  // The last check goes over the earlier ends too.
     }
     site_.segment.firewall_drops = nullptr;
@@ -118,6 +120,15 @@ class Examination {
   }
 
  private:
+  // The pair has said nothing of a peer that has never had an association, and the rules may hit it.
+  Action KeepStrangersAway() {
+    Segment::Cut cut;
+    for (const Peer& peer : site_.peers) {
+      if (!met_.contains(&peer)) cut.peers.push_back(&peer);
+    }
+    return cut.peers.empty() ? Action([] {}) : site_.segment.Begin(std::move(cut));
+  }
+
   bool BothSayProtected() const {
     return site_.IsProtected() && std::ranges::all_of(site_.machines, [](const Machine* machine) {
              return machine->gateway()->status().verdict.standing() == Standing::kProtected;

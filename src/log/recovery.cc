@@ -123,11 +123,14 @@ void Recovery::EndSalvage(bool is_corrupt) {
 void Recovery::EndSegment() {
   using Ending = replication::SegmentReader::Ending;
   while (const auto batch = reader_->NextBehindFlaw(/*has_all=*/true)) TakeBehindFlaw(*batch);
+  const bool is_intact = misfit_ && reader_->ending() != Ending::kCorrupt;
   const Ending ending = std::exchange(misfit_, false) ? Ending::kCorrupt : reader_->ending();
   if (ending == Ending::kCorrupt) {
     damaged_segments_.push_back(segment_);
-    log_.Write(Severity::kAlarm, "wal_corrupt",
-               fmt::format("Segment {} of the WAL is corrupt. Check the disk.", segment_));
+    const char* const what = is_intact ? "has right checksums, but facts that do not fit. A later version may have "
+                                         "written it"
+                                       : "is corrupt. Check the disk";
+    log_.Write(Severity::kAlarm, "wal_corrupt", fmt::format("Segment {} of the WAL {}.", segment_, what));
   } else if (ending == Ending::kTorn) {
     log_.Write(Severity::kAlarm, "wal_torn",
                fmt::format("Segment {} of the WAL ends in a torn write, which is left out.", segment_));

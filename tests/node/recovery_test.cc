@@ -24,6 +24,22 @@ void SendWhole(fuzz::SmallPair& pair, uint32_t tag, uint32_t tsn, size_t size = 
   pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, size));
 }
 
+TEST(WalOfALaterVersion, IsNotBlamedOnTheDisk) {
+  struct : EventLog {
+    void Write(Severity, std::string_view, std::string_view message) override { said += message; }
+    std::string said;
+  } log;
+  Bytes facts, segment;
+  AppendRecord(facts, FormatRaised{FormatLevel{static_cast<uint8_t>(kLatestFormat) + 1}});
+  replication::AppendEntry(segment, 1, replication::SegmentHeader{});
+  replication::AppendEntry(segment, 1, replication::WalBatch{.position = {1}, .facts = facts});
+  Recovery recovery(log);
+  recovery.Read(1, segment);
+  recovery.Finish();
+  EXPECT_NE(log.said.find("A later version may have written it"), std::string::npos) << log.said;
+  EXPECT_EQ(log.said.find("disk"), std::string::npos) << log.said;
+}
+
 // A lone primary that holds more than one turn can restate, and whose disk fails one write.
 class FailedWrite : public ::testing::Test {
  protected:

@@ -1,6 +1,8 @@
 """The shipped units, and the recipes that install them, keep working after a reboot or a change of key."""
 
+import json
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -27,3 +29,17 @@ def test_the_gateway_may_make_the_calls_that_systemd_leaves_out_of_a_service():
     unit = (ROOT / "packaging/debian/hitless.service").read_text()
     allowed = " ".join(re.findall(r"^SystemCallFilter=([^~].*)", unit, re.MULTILINE)).split()
     assert {"bpf", "mincore"} <= set(allowed)
+
+
+def test_the_recipe_for_podman_allows_the_call_that_loads_the_fence_and_no_other():
+    recipe = (ROOT / "docs/start/containers.md").read_text()
+    admin = {"caps": ["CAP_SYS_ADMIN"]}
+    podmans = [  # as in version 4.3
+        {"names": ["bpf", "setns"], "action": "SCMP_ACT_ALLOW", "includes": admin},
+        {"names": ["bpf", "setns"], "action": "SCMP_ACT_ERRNO", "excludes": admin},
+    ]
+    edit, profile = re.search(r"^jq '(.+)' \\\n.* > (\S+)$", recipe, re.MULTILINE).groups()
+    edited = subprocess.check_output(["jq", edit], input=json.dumps({"syscalls": podmans}), text=True)
+    others = [rule | {"names": ["setns"]} for rule in podmans]
+    assert json.loads(edited)["syscalls"] == [*others, {"names": ["bpf"], "action": "SCMP_ACT_ALLOW"}]
+    assert f"--security-opt seccomp={profile} " in recipe

@@ -33,6 +33,14 @@ add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --cl
          "verdict: crash behind a fault that it calls harmless" "verdict: crash of a sound pair")
 add_test(NAME sim.finds_a_latent_fault_unasked COMMAND hitless-sim --class unasked --seeds 20 --reach
          "verdict: crash behind a fault that it calls harmless")
+add_test(NAME sim.keeps_its_word_on_any_site COMMAND hitless-sim --class sites --seeds 150 --reach
+         "verdict: crash behind rules that it calls harmless" "verdict: crash of a sound pair"
+         "verdict: ended with the flaw standby-adoption" "verdict: ended with the flaw standby-way-in")
+foreach(seed 728 905 1876 2620 4233)  # see journal/bug-drawn-sites.md
+  add_test(NAME sim.keeps_its_word_on_site_${seed} COMMAND hitless-sim --class sites --seed ${seed})
+endforeach()
+add_test(NAME sim.bears_late_packets_of_a_former_primary COMMAND hitless-sim --stall late-packets --seeds 20 --reach
+         "late: a packet of the former primary")
 add_test(NAME sim.lets_nothing_hide_a_fault_from_the_verdict COMMAND hitless-sim --class guards --seeds 60 --reach
          "application: bystander attached" "event: giving_way" "fault: arbiter refuses writes" "fault: reload of one machine")
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)

@@ -298,8 +298,14 @@ void Wal::SubmitQueued() {
 void Wal::WatchSize() {
   if (context_.watch.AwakeSince(sized_at_) < 1s) return;
   sized_at_ = context_.watch.awake();
-  const size_t size = follower_->snapshot_size();
-  draining_ = std::exchange(size_then_, size) > size + context_.config.wal_slack;
+  size_before_ = std::exchange(size_then_, follower_->snapshot_size());
+}
+
+bool Wal::IsDraining() const {
+  const sctp::Store& store = log_.replica().associations;
+  const size_t slack = context_.config.wal_slack;
+  return store.inbound_bytes() + store.outbound_bytes() > slack &&
+         std::max(size_before_, size_then_) > follower_->snapshot_size() + slack;
 }
 
 // While a backlog drains, a snapshot would slow it down only to copy what is about to go. A segment that filled the
@@ -311,7 +317,7 @@ bool Wal::WorthCompacting() const {
   const size_t wanted = context_.config.wal_slack * (is_loaded ? kSlacksUnderLoad : 1);
   const size_t slack = std::min(wanted, std::max(context_.disk_room / 4, kLeastSlack));
   const bool has_live_facts = log_.latest() > segment_began_at_;  // The size of a snapshot is only an estimate.
-  return has_live_facts && (IsLastChanceToCompact() || (!draining_ && segment_size_ > 2 * snapshot_size() + slack));
+  return has_live_facts && (IsLastChanceToCompact() || (segment_size_ > 2 * snapshot_size() + slack && !IsDraining()));
 }
 
 // A whole segment, and as much of the next as is written until that replaces it. New files are too slow for a heavy

@@ -152,6 +152,7 @@ class Wal {
   bool HasRoomForSnapshot() const { return FitsSnapshot(context_.disk_room); }
   void RemoveReplacedSegments();
   void WatchSize();
+  bool IsDraining() const;
   bool WorthCompacting() const;
   size_t SizeAtPeak() const;
   bool IsLastChanceToCompact() const;
@@ -201,8 +202,8 @@ class Wal {
   size_t room_at_retry_ = 0;
   AwakeTime sized_at_ = kLongAgoAwake;
   size_t size_then_ = 0;
-  bool draining_ = false;
-  Bytes header_;  // of the segment, until its first batch
+  size_t size_before_ = 0;  // a second earlier
+  Bytes header_;            // of the segment, until its first batch
 };
 
 }  // namespace hitless::log

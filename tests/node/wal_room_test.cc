@@ -86,6 +86,22 @@ TEST_F(WalRoom, OnlyOneOfTwoFullDisksIsErased) {
   EXPECT_GE(MessagesKept(), 100U);
 }
 
+TEST_F(TwoDisks, NoRewriteBeginsWhileABacklogDrains) {
+  KillBoth(/*boots=*/false);
+  pair.wal_slack = 64 * kKiB;
+  StartBoth();
+  pair.Bid(Side::kA, {1}, 64 * kMiB);
+  for (int turn = 0; turn < 25; ++turn, pair.RunFor(8ms)) Receive(40);
+  pair.RunFor(3s);
+  const auto segments = [&] { return pair.node(Side::kA).counters().wal_segments; };
+  const uint64_t before = segments();
+  for (uint64_t consumed = 100; consumed <= 900; consumed += 100, pair.RunFor(8ms))
+    pair.FromApplication(Side::kA, mailbox::frame::Consumed{{consumed}});
+  EXPECT_EQ(segments(), before);
+  pair.RunFor(3s);
+  EXPECT_EQ(segments(), before + 1);
+}
+
 TEST(SnapshotRoom, IsSpentOnlyWhileTheSnapshotStillFits) {
   const auto with_used = [](size_t used) { return log::SnapshotRoom{100 * kMiB, used, 0, 20 * kMiB, 20 * kMiB}; };
   EXPECT_FALSE(with_used(55 * kMiB).is_spent());

@@ -13,6 +13,8 @@
 #include "host/streams/credentials.h"
 #include "host/system/clock.h"
 #include "host/system/groups.h"
+#include "host/wal/wal_folder.h"
+#include "log/disk_budget.h"
 
 namespace hitless::cli {
 namespace {
@@ -176,15 +178,14 @@ class Examination {
     if (status.value("wal", "") == "failed") {
       return Note("disk", Grade::kFailed, "the WAL has failed; the gateway's log says why");
     }
-    // The WAL grows to twice what is held, and its successor is written before it is removed.
     const uint64_t held = status.value("inbound_bytes", uint64_t{0}) + status.value("outbound_bytes", uint64_t{0});
-    const uint64_t needed = 3 * held + config_.node.wal_slack;
+    const uint64_t needed = log::DiskBudget::RoomToHold(held, config_.node.wal_slack);
+    const bool has_room = room + host::WalBytesIn(config_.state_dir) >= needed;
     const std::optional<std::string> lowered = LimitsLoweredByDisk(config_);
     const bool is_unfit =
         self().Is("primary") && std::ranges::count(status.value("all_flaws", Json::array()), Json("primary-disk")) > 0;
-    if (is_unfit && room >= needed) return Note("disk", Grade::kFailed, "it is failing, or too slow for the WAL");
-    Expect("disk", room >= needed, SizeText(room) + " free for the WAL" + (lowered ? ". " + *lowered : ""),
-           Grade::kFailed,
+    if (is_unfit && has_room) return Note("disk", Grade::kFailed, "it is failing, or too slow for the WAL");
+    Expect("disk", has_room, SizeText(room) + " free for the WAL" + (lowered ? ". " + *lowered : ""), Grade::kFailed,
            fmt::format("{} has {} free, and the WAL may need {}", config_.state_dir.string(), SizeText(room),
                        SizeText(needed)));
   }

@@ -26,6 +26,9 @@ class DiskBudget {
 
   // The least room that lowers no limit.
   static size_t RoomFor(const sctp::Config& config);
+  // The least in which a WAL can be rewritten while so many bytes are held. A backlog within the limits never needs
+  // more than there is.
+  static size_t RoomToHold(size_t held, size_t wal_slack) { return std::max(2 * held + held / 8, wal_slack); }
 
   void Configure(const sctp::Config& configured);
   // Returns whether the limits may have changed. They do not follow every small change of the room, or of the copy.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/promise.h"
+#include "log/disk_budget.h"
 #include "log/wal.h"
 
 namespace hitless::node {
@@ -12,8 +13,6 @@ constexpr Duration kBetweenDiskTrials = 1s;
 // Traffic would wait for a disk that is merely late. This leaves a takeover room within the promised stall.
 constexpr Duration kLongestDiskTrial = 2s;
 constexpr int kSlowTrialsToFail = 3;
-// A WAL grows to twice what it describes, and its successor is written before it is removed.
-constexpr size_t kDiskPerByteHeld = 3;
 // Of slow_wal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
 constexpr int kLaggingFraction = 10;
 constexpr int kSyncsPerWrite = 2;  // It waits for the one that is under way, and then for its own.
@@ -46,7 +45,7 @@ void DiskTrial::Step(size_t held) {
   longest_wait_ = LongestWait(config_);
   trying_ = true;
   tried_at_ = watch_.awake();
-  environment_.TryDisk(kDiskPerByteHeld * held + config_.wal_slack);
+  environment_.TryDisk(log::DiskBudget::RoomToHold(held, config_.wal_slack));
 }
 
 void DiskTrial::Watch(const Wal* wal) {

@@ -52,6 +52,16 @@ TEST_F(SmallDisks, TakeNoBacklogThatCouldNotBeRead) {
   ExpectThatItCanBeRead();
 }
 
+TEST_F(SmallDisks, PassTheirTrialWithAllThatTheyTake) {
+  pair.disk_size = kDisk;
+  pair.wal_slack = kDisk / 4;
+  OpenAssociations();
+  OfferABacklog();
+  const size_t held = pair.node(Side::kA).store().inbound_bytes();
+  EXPECT_LE(pair.room_asked, kDisk);
+  EXPECT_GT(pair.room_asked, 2 * held);
+}
+
 TEST_F(SmallDisks, ThatOtherFilesFillLeaveALonePrimaryRoomForAReader) {
   OpenAssociations();
   pair.Kill(Side::kB);

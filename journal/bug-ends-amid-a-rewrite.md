@@ -18,6 +18,16 @@
 | the application aborts them | 19, 7.5 s | 0, 0.2 s |
 | their holes fill | 0, 5.7 s | 0, 0.1 s |
 
+With [sends that are left out of the end](bug-end-restates-its-queue.md) too, on disks of 200 MB/s, no call was lost. These are the longest waits in seconds, one run each on a busy host.
+
+| | 600 associations | 2,000 (4 GB) |
+| --- | --- | --- |
+| the application aborts them | 0.3 | 0.7 |
+| their peers restart | 1.1 | 0.7 |
+| their peers vanish | 0.6 | not run |
+| their peers abort | 0.3 | not run |
+| their holes fill | 0.1 | 0.8 |
+
 **Cost.** Behind commits of over 20 ms, long queues drain more slowly than before: at 80 MB/s if a commit takes 0.1 s.
 
 **Test.** `LongQueues.AbortsWaitWhileTheEarlierOnesAreNotCommitted`.

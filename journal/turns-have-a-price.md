@@ -40,6 +40,5 @@ limits-3 never had a long turn, so a budget alone cannot see it. That is why the
 
 ## What is left
 
-- One end restates its whole send queue to a follower that is amid a snapshot. With the default `send_buffer` that is within the budget, at 2 to 8 ms. A queue of 32 MiB is priced at 34 ms (`sim.known_bug_end_of_a_huge_queue`). No cure was built.
-  The primary could wait with the end until its own followers have the queue, but it knows nothing of the standby's WAL. So that takes a new fact, which has each follower restate one more slice, and an end that can wait between turns whatever its cause.
+- One end restated its whole send queue to a follower that was amid a snapshot. That has [since been mended](bug-end-restates-its-queue.md).
 - A standby applies all that has reached it. One that was five times slower than `WorkPace` assumes, and was catching up, fell behind the ends and had turns of 11 to 47 ms. That run did not replay, for the reason above.

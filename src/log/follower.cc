@@ -32,6 +32,18 @@ void Follower::RestateFirst(Unreplicated unreplicated) {
   urgent_ = std::move(unreplicated);
 }
 
+// All output would wait behind the send queue of an association that ends, so that follows at the snapshot's pace. But
+// while urgent facts are left, the queue may have sends that no other copy has.
+void Follower::RestateBefore(const sctp::Fact& live) {
+  const auto* const closed = std::get_if<sctp::Closed>(&live);
+  const sctp::Tcb* const tcb = closed ? log_.replica().associations.table().Find(closed->id) : nullptr;
+  if (tcb && !urgent_ && format() >= FormatLevel::k3_1) {
+    if (const size_t count = snapshot_->associations.LeaveOutSends(*tcb))
+      snapshot_->mailboxes.LeaveOutSends(*tcb, count);
+  }
+  snapshot_->associations.Before(live);
+}
+
 void Follower::BeginFork(size_t parts) {
   if (snapshot_ && snapshot_->pieces.size() < parts) snapshot_->pieces.resize(parts);
 }

@@ -35,7 +35,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
 
   // Called before a live fact is logged and applied.
   void Before(const sctp::Fact& fact) {
-    if (snapshot_) snapshot_->associations.Before(fact);
+    if (snapshot_) RestateBefore(fact);
     DemandBatch();
   }
   // The turn has an index, so it makes a batch even without a fact.
@@ -97,6 +97,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   FormatLevel format() const override { return log_.format(); }
   std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t entry) override;
   void Restate(const auto& fact);
+  void RestateBefore(const sctp::Fact& live);
   void AdvanceUrgent();
   bool StepUrgent();
   void AdvanceSnapshot();

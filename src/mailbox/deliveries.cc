@@ -47,6 +47,21 @@ void Deliveries::AddOld(DeliveryNumber number, Delivery&& delivery) {
   old_.Add(number, std::move(delivery));
 }
 
+void Deliveries::PushBlanks(DeliveryNumber first, size_t count) {
+  for (size_t pushed = 0; pushed < count; pushed += Run::kMostPlaces) {
+    if (!blanks_) blanks_ = Run::OfBlanks();
+    const auto here = static_cast<uint8_t>(std::min(Run::kMostPlaces, count - pushed));
+    queue_.push_back({.run = blanks_, .first = first + pushed, .marks = MarksBelow(here), .count = here});
+  }
+}
+
+void Deliveries::FillBlank(DeliveryNumber number, Delivery&& delivery) {
+  if (IsOld(number)) return old_.Replace(number, std::move(delivery));
+  Stretch& stretch = *Writable(StretchFrom(number));
+  if (stretch.run == blanks_) stretch.run = Run::OfBlanks();
+  stretch.run->Put(stretch.place + (number - stretch.first), std::move(delivery));
+}
+
 std::vector<Stretch> Deliveries::Pick(std::span<const DeliveryNumber> numbers) const {
   std::vector<Stretch> picked;
   picked.reserve(std::min(numbers.size(), queue_.size()));

@@ -67,6 +67,9 @@ class Deliveries {
   void PushFront(Stretch&& stretch) { queue_.push_front(std::move(stretch)); }
   // One that lies before the cursor, and is not here yet.
   void AddOld(DeliveryNumber number, Delivery&& delivery);
+  // Takes the time of a stretch for each 64.
+  void PushBlanks(DeliveryNumber first, size_t count);
+  void FillBlank(DeliveryNumber number, Delivery&& delivery);
 
   // Those of these ascending numbers that are here.
   std::vector<Stretch> Pick(std::span<const DeliveryNumber> numbers) const;
@@ -111,6 +114,7 @@ class Deliveries {
   Queue queue_;
   RunWriter back_;
   RunWriter front_;
+  std::shared_ptr<Run> blanks_;      // of every stretch in which none has been filled
   std::array<RunWriter, 2> parted_;  // for those of a stretch that stay, and those that move forward
 };
 

@@ -208,6 +208,15 @@ struct PositionRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.position); }
 };
 
+// From FormatLevel::k3_1, just before the association's end. A copy that lacks some of its sends keeps the numbers of
+// their notices with *blanks*, which Restated<SendFailed> fills later.
+struct SendsLeftOut {
+  static constexpr uint8_t kType = 126;
+  AssociationId association;
+  uint32_t queued = 0;  // with those that the copy has
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.queued); }
+};
+
 struct CheckpointRestated {
   static constexpr uint8_t kType = 91;
   std::string application;
@@ -232,7 +241,7 @@ using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, Posi
                           Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
                           Restated<Answered>, Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed, Overtaken,
                           SpoolReleased, ReleasesSettled, ReleasePartStored, ReleasesForgotten, ReleasePieceRestated,
-                          TableChanged, TableRestated, Finished>;
+                          TableChanged, TableRestated, Finished, SendsLeftOut>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

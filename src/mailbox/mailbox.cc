@@ -49,6 +49,12 @@ void Mailbox::Append(const std::shared_ptr<const ReturnedQueue>& queue) {
   }
 }
 
+void Mailbox::AppendBlanks(size_t count) {
+  deliveries_.PushBlanks(position_.last.next(), count);
+  position_.last = position_.last + count;
+  blanks_ += count;
+}
+
 void Mailbox::Claim(InstanceId owner) {
   if (owner != position_.owner) Retire({{Seat{.instance = position_.owner, .last_request = position_.last_request}}});
   position_.owner = owner;
@@ -96,9 +102,10 @@ bool Mailbox::Offer(const Offered& fact) {
   return true;
 }
 
-std::shared_ptr<DeliveryNumber> Mailbox::MarkLast() const {
-  std::erase_if(bookmarks_, [](const auto& each) { return each.expired(); });
-  auto bookmark = std::make_shared<DeliveryNumber>(position_.last);
+std::shared_ptr<DeliveryNumber> Mailbox::Mark(DeliveryNumber number) const {
+  if (bookmarks_.size() == bookmarks_.capacity())
+    std::erase_if(bookmarks_, [](const auto& each) { return each.expired(); });
+  auto bookmark = std::make_shared<DeliveryNumber>(number);
   bookmarks_.push_back(bookmark);
   return bookmark;
 }
@@ -109,9 +116,8 @@ bool Mailbox::Reorder(const Overtaken& fact) {
   if (by.empty() || fact.after < position_.offered || by.front() <= fact.after || by.back() > position_.last ||
       std::ranges::adjacent_find(by, std::greater_equal()) != by.end())
     return false;
-  for (const auto& bookmark : bookmarks_) {
-    if (const auto number = bookmark.lock()) fact.MoveBack(*number);
-  }
+  std::erase_if(bookmarks_, [](const auto& each) { return each.expired(); });
+  for (const auto& bookmark : bookmarks_) fact.MoveBack(*bookmark.lock());
   fact.MoveBack(position_.doubt.through);
   const DeliveryNumber first = std::max(fact.after, before_first_).next();
   const std::span<const DeliveryNumber> here(std::ranges::lower_bound(by, first), by.end());
@@ -219,6 +225,13 @@ Bytes Mailbox::CheckpointOf(AssociationId id) const {
 }
 
 bool Mailbox::Restate(DeliveryNumber number, Delivery delivery) {
+  if (IsBlank(delivery)) return false;
+  if (const Delivery* const here = blanks_ > 0 ? Find(number) : nullptr; here && IsBlank(*here)) {
+    --blanks_;
+    Enter(delivery);
+    deliveries_.FillBlank(number, std::move(delivery));
+    return true;
+  }
   if (number <= position_.committed) {
     if (aside_ < position_.aside && !Find(number)) {
       Enter(delivery);
@@ -314,6 +327,7 @@ void Mailbox::ChecksumIfBehindBacklog(const Delivery& delivery) const {
 
 void Mailbox::ChargeAll() const {
   for (const Deliveries::Entry each : deliveries_.From({})) {
+    if (IsBlank(each.delivery)) continue;
     const size_t charge = each.delivery.charge();
     each.delivery.Visit([&](const auto& content) {
       if (!IsParked(content)) associations_->ChargeUnread(WindowOf(content), charge);
@@ -339,6 +353,7 @@ void Mailbox::Enter(const Delivery& delivery) {
 }
 
 void Mailbox::Leave(const Delivery& delivery) {
+  if (blanks_ > 0 && IsBlank(delivery)) return void(--blanks_);
   delivery.Visit([&](const auto& content) {
     if (IsParked(content)) {
       parked_bytes_ -= delivery.charge();

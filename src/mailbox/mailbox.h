@@ -18,7 +18,7 @@ namespace hitless::mailbox {
 //
 // Most lie beyond the cursor, `committed`, with no gaps. Those that it has passed and left are *aside*.
 //
-// On a follower that is catching up, the oldest deliveries may not have arrived yet.
+// On a follower that is catching up, the oldest deliveries may not have arrived yet, and failure notices may be blank.
 class Mailbox {
  public:
   // What a commit has consumed and replaced.
@@ -36,6 +36,7 @@ class Mailbox {
   void Append(Notice notice);
   void Append(Stretch&& stretch, bool may_have_notices);  // whose messages are charged
   void Append(const std::shared_ptr<const ReturnedQueue>& queue);
+  void AppendBlanks(size_t count);
   void Claim(InstanceId owner);
   void Regroup(std::span<const WorkerId> workers);
   [[nodiscard]] bool PassSeat(uint32_t seat, WorkerId worker);
@@ -76,7 +77,7 @@ class Mailbox {
   const Checkpoints& checkpoints() const { return checkpoints_; }
   Bytes CheckpointOf(AssociationId id) const;
   // For a snapshot, which walks it downwards. It moves back with its delivery when that is overtaken.
-  std::shared_ptr<DeliveryNumber> MarkLast() const;
+  std::shared_ptr<DeliveryNumber> Mark(DeliveryNumber number) const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
   size_t parked_bytes() const { return parked_bytes_; }  // among those
   // The highest number up to `through` that lies before every send of that association whose notice is here.
@@ -95,8 +96,10 @@ class Mailbox {
     return a.position_ == b.position_ && a.deliveries_ == b.deliveries_ && a.checkpoints_ == b.checkpoints_;
   }
 
-  // Some of the oldest are still to be restated.
-  bool lacks_deliveries() const { return before_first() > position_.committed || aside_ < position_.aside; }
+  // Some are still to be restated.
+  bool lacks_deliveries() const {
+    return before_first() > position_.committed || aside_ < position_.aside || blanks_ > 0;
+  }
 
  private:
   void Retire(std::span<const Seat> seats);
@@ -110,6 +113,7 @@ class Mailbox {
   Deliveries deliveries_;
   DeliveryNumber before_first_ = position_.last;  // The cursor, unless some are still to be restated.
   size_t aside_ = 0;                              // how many of those are here
+  size_t blanks_ = 0;
   Checkpoints checkpoints_;
   absl::btree_set<AssociationId> opening_;
   absl::btree_map<AssociationId, const Down*> closing_;

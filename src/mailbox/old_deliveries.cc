@@ -43,6 +43,11 @@ void OldDeliveries::Add(const Stretch& stretch) {
   }
 }
 
+void OldDeliveries::Replace(DeliveryNumber number, Delivery delivery) {
+  Page& page = pages_.at(PageOf(number));
+  page.deliveries[std::popcount(page.marks & MarksBelow(number - PageOf(number)))] = std::move(delivery);
+}
+
 void OldDeliveries::Remove(const Stretch& stretch) {
   const auto found = pages_.find(PageOf(stretch.first));
   if (found == pages_.end()) return;

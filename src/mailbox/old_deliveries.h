@@ -38,6 +38,7 @@ class OldDeliveries {
   // Neither may have a number that is here.
   void Add(DeliveryNumber number, Delivery delivery);
   void Add(const Stretch& stretch);
+  void Replace(DeliveryNumber number, Delivery delivery);  // which is here
   // It must be of one page.
   void Remove(const Stretch& stretch);
 

@@ -1,6 +1,7 @@
 #include "mailbox/run.h"
 
 #include "base/byte_marks.h"
+#include "base/overloaded.h"
 #include "mailbox/protocol.h"
 
 namespace hitless::mailbox {
@@ -15,7 +16,23 @@ size_t FrameSizeOf(const auto& content) {
 
 uint8_t SeatOf(const Received& message, uint32_t seats) { return seats > 1 ? message.association.value % seats : 0; }
 
+constexpr RequestNumber kNumberOfBlank{UINT64_MAX};
+
 }  // namespace
+
+bool IsBlank(const Delivery& delivery) {
+  bool is_blank = false;
+  delivery.Visit(Overloaded{[&](const SendFailed& failed) { is_blank = failed.send.number == kNumberOfBlank; },
+                            [](const auto&) {}});
+  return is_blank && delivery.size() == 0;
+}
+
+std::shared_ptr<Run> Run::OfBlanks() {
+  const auto run = std::make_shared<Run>(kMostPlaces, Maker{}, 0);
+  const Delivery blank(SendFailed{.send = {.number = kNumberOfBlank}});
+  for (size_t place = 0; place < kMostPlaces; ++place) run->Put(place, Delivery(blank));
+  return run;
+}
 
 // The payloads have left the cache by now.
 Run::~Run() {

@@ -17,6 +17,9 @@ void EachMark(Marks marks, auto&& visit) {
   for (; marks != 0; marks &= marks - 1) visit(static_cast<size_t>(std::countr_zero(marks)));
 }
 
+// Keeps the place of a notice in a copy that has yet to be restated it: see SendsLeftOut.
+bool IsBlank(const Delivery& delivery);
+
 // The shard that all of a run's associations belong to. A run of the loop's has no `shards`.
 struct Maker {
   uint16_t shard = 0;
@@ -39,6 +42,8 @@ class Run {
   Run(size_t places, Maker made_by, uint32_t seats) : maker(made_by), seats_(seats), deliveries_(places) {}
   explicit Run(std::shared_ptr<const ReturnedQueue> queue) : seats_(0), queue_(std::move(queue)) {}
   ~Run();
+
+  static std::shared_ptr<Run> OfBlanks();
 
   size_t places() const { return deliveries_.size(); }  // that can be put
   const Delivery& operator[](size_t place) const { return queue_ ? (*queue_)[place] : deliveries_[place]; }

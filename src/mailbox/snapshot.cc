@@ -1,5 +1,7 @@
 #include "mailbox/snapshot.h"
 
+#include "base/overloaded.h"
+
 namespace hitless::mailbox {
 namespace {
 
@@ -13,7 +15,7 @@ Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
   for (const auto& [application, mailbox] : store.mailboxes()) {
     out.Record(PositionRestated{application, mailbox.position()});
     const sctp::QueueName queue{.application = application};
-    const std::shared_ptr<DeliveryNumber> bookmark = mailbox.MarkLast();
+    const std::shared_ptr<DeliveryNumber> bookmark = mailbox.Mark(mailbox.position().last);
     remainders_.push_back({queue, bookmark});
     if (const Table* const table = store.FindTable(application)) remainders_.back().table_through = table->version();
   }
@@ -40,7 +42,33 @@ bool Snapshot::StepPayloads() {
     if (RestateAside(mailbox, remainder, emitted) || RestateCheckpoints(mailbox, remainder, emitted)) return true;
     if (RestateTable(remainder)) return true;
   }
-  return false;
+  return FillBlanks();
+}
+
+void Snapshot::LeaveOutSends(const sctp::Tcb& tcb, size_t count) {
+  out_.Record(SendsLeftOut{tcb.id, static_cast<uint32_t>(tcb.outbound.sends().size())});
+  const Mailbox& mailbox = *store_.Find(tcb.application);
+  const DeliveryNumber last = mailbox.position().last;
+  blanks_.push_back({tcb.application, mailbox.Mark(last), mailbox.Mark(last + count)});
+}
+
+bool Snapshot::FillBlanks() {
+  if (blanks_.empty()) return false;
+  const auto& [application, after, newest] = blanks_.back();
+  const Deliveries& deliveries = store_.Find(application)->deliveries();
+  size_t effort = 0;
+  for (auto number = deliveries.LastThrough(*newest); number > *after; number = deliveries.LastThrough(*newest)) {
+    if (effort >= kStepSize) return true;
+    const Delivery& delivery = *deliveries.Find(*number);
+    delivery.Visit(Overloaded{[&](const SendFailed& failed) {
+                                out_.Record(Restated<SendFailed>{application, *number, failed});
+                              },
+                              [](const auto&) {}});
+    effort += delivery.charge();
+    *newest = {number->value - 1};
+  }
+  blanks_.pop_back();
+  return true;
 }
 
 // A delivery keeps its number when it is set aside, so the same walk downwards finds each that the follower lacks.

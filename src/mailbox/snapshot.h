@@ -2,6 +2,7 @@
 
 #include "mailbox/store.h"
 #include "sctp/state/reuse.h"
+#include "sctp/state/tcb.h"
 
 namespace hitless::mailbox {
 
@@ -17,6 +18,9 @@ class Snapshot {
   // Before that: emits one of the `count` newest deliveries of some mailbox, of which failed sends count for nothing.
   // False when none is left. The follower must be given a message's association before the message.
   bool StepNewest(size_t count);
+  // Just before the end of an association, of whose sends the follower lacks the oldest `count`. Their notices are
+  // restated like any other payload, unless they are committed first.
+  void LeaveOutSends(const sctp::Tcb& tcb, size_t count);
 
  private:
   struct Remainder {
@@ -29,6 +33,14 @@ class Snapshot {
     std::optional<uint64_t> table_through;  // Later rows come with the live facts.
   };
 
+  // Other deliveries may move in between them, but no failure notice does.
+  struct Blanks {
+    std::string application;
+    std::shared_ptr<DeliveryNumber> after;
+    std::shared_ptr<DeliveryNumber> newest;
+  };
+
+  bool FillBlanks();                                 // Returns whether some are left.
   size_t RestateNewest(const Remainder& remainder);  // returns its size
   // Each returns whether some are left, when `emitted` has reached a step's worth.
   bool RestateAside(const Mailbox& mailbox, Remainder& remainder, size_t& emitted);
@@ -39,6 +51,7 @@ class Snapshot {
   Recorder& out_;
   sctp::Reuser* const reuser_;
   std::vector<Remainder> remainders_;
+  std::vector<Blanks> blanks_;
   uint64_t last_release_piece_ = 0;
 };
 

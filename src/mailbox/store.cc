@@ -178,6 +178,18 @@ bool Store::Change(const PositionRestated& fact) {
   return true;
 }
 
+bool Store::Change(const SendsLeftOut& fact) {
+  const sctp::Tcb* const tcb = associations_->table().Find(fact.association);
+  if (tcb == nullptr || !tcb->is_up()) return false;
+  const sctp::SendQueue& queue = tcb->outbound;
+  const uint64_t unacknowledged_tsns = queue.position().next - queue.position().acknowledged.next();
+  if (fact.queued < queue.sends().size() || fact.queued > unacknowledged_tsns) return false;
+  const size_t lacking = fact.queued - queue.sends().size();
+  if (queue.lacks_sends() != (lacking > 0)) return false;
+  Open(tcb->application).AppendBlanks(lacking);
+  return true;
+}
+
 template <typename Content>
 bool Store::Change(const Restated<Content>& fact) {
   return Find(fact.application) && Open(fact.application).Restate(fact.number, Delivery(fact.content));

@@ -108,6 +108,7 @@ class Store : public sctp::User {
   bool Change(const Finished& fact);
   bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);
+  bool Change(const SendsLeftOut& fact);
   bool Change(const TableChanged& fact);
   bool Change(const TableRestated& fact) { return Find(fact.application) && tables_[fact.application].Apply(fact); }
   bool Change(const SpoolReleased& fact) { return releases_.Apply(fact); }

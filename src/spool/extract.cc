@@ -112,6 +112,7 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
   for (const sctp::AssociationInfo& info : mailbox.moved_downs()) remnants_[info.id].info = info;
   const mailbox::Position& position = mailbox.position();
   const auto take = [&](mailbox::DeliveryNumber number, const mailbox::Delivery& delivery) {
+    if (IsBlank(delivery)) return;
     delivery.Visit(Overloaded{
         [&](const mailbox::Received& received) {
           remnants_[received.association].messages.push_back(
@@ -134,6 +135,7 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
 
 // After every association has its tags.
 void Extract::NoteLastCommitted(const mailbox::Delivery& delivery) {
+  if (IsBlank(delivery)) return;
   Origin& origin = *head_.origin;
   delivery.Visit(Overloaded{[&](const mailbox::Received& received) {
                               origin.last_committed.AddMessage(remnants_[received.association].info.tags(),

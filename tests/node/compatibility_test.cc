@@ -39,11 +39,11 @@ TEST(Compatibility, FactsOfAssociationsNeedNoMoreThanEarlierBuildsWrite) {
 }
 
 TEST(Compatibility, FactsOfMailboxesNeedNoMoreThanEarlierBuildsWrite) {
-  EXPECT_EQ(
-      kLeastSizes<mailbox::Fact>,
-      (LeastSizes{{64, 12},  {65, 12}, {66, 12},  {67, 25},  {68, 39},  {70, 64},  {71, 64},  {72, 47},  {73, 48},
-                  {74, 81},  {80, 21}, {81, 37},  {90, 13},  {91, 16},  {92, 8},   {93, 16},  {94, 16},  {95, 39},
-                  {110, 48}, {111, 8}, {112, 40}, {113, 12}, {114, 33}, {115, 32}, {116, 24}, {120, 16}, {121, 5}}));
+  EXPECT_EQ(kLeastSizes<mailbox::Fact>,
+            (LeastSizes{{64, 12},  {65, 12},  {66, 12},  {67, 25},  {68, 39},  {70, 64}, {71, 64},
+                        {72, 47},  {73, 48},  {74, 81},  {80, 21},  {81, 37},  {90, 13}, {91, 16},
+                        {92, 8},   {93, 16},  {94, 16},  {95, 39},  {110, 48}, {111, 8}, {112, 40},
+                        {113, 12}, {114, 33}, {115, 32}, {116, 24}, {120, 16}, {121, 5}, {126, 12}}));
 }
 
 TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {

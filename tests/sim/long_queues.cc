@@ -57,7 +57,7 @@ void HoldBehindHoles(Site& site, size_t chunks, size_t size) {
              [&](const sctp::Store& store) { return store.held_bytes() >= kCrowd * chunks * sctp::Charge(size); });
 }
 
-// The followers then lack the queues, and an end must restate its own first.
+// The followers then lack the queues.
 void BeginSnapshots(Site& site) {
   Machine& standby = site.MateOf(*site.primary());
   site.KillGateway(standby);
@@ -128,12 +128,6 @@ void ReleaseLongQueues(Site& site, KnownStall::Variant /*variant*/) {
   if (kRelease == Release::kPeersVanish) LetGo(site, Release::kPeersRestart);
 }
 
-// With the shipped gathering, some seeds of these show an open bug: journal/bug-standby-applies-many-ends.md.
-void PrepareWithoutGathering(Plan& plan, KnownStall::Variant variant) {
-  PrepareLongQueues(plan, variant);
-  plan.config.sync_interval = 0s;
-}
-
 void PrepareOneHugeQueue(Plan& plan, KnownStall::Variant variant) {
   PrepareLongQueues(plan, variant);
   plan.peers.resize(1);
@@ -141,16 +135,14 @@ void PrepareOneHugeQueue(Plan& plan, KnownStall::Variant variant) {
   for (sctp::Listener& listener : plan.config.sctp.listeners) listener.group.send_buffer = 64 * kMiB;
 }
 
-// The control has only as much as the default `send_buffer` takes.
-void EndOneHugeQueue(Site& site, KnownStall::Variant variant) {
+void EndOneHugeQueue(Site& site, KnownStall::Variant /*variant*/) {
   site.circumstances.timed = false;
   Pass(site, 1s);
   Peer& peer = site.peers.front();
   peer.Act([](PeerAssociation& association) { association.SetReading(false); });
-  const size_t enough = variant == KnownStall::Variant::kBug ? 32 * kMiB : sctp::PeerGroup().send_buffer;
   AwaitStore(site, "the send queue does not fill", [&](const sctp::Store& store) {
     site.applications().front()->Write(100);
-    return store.outbound_bytes() >= enough;
+    return store.outbound_bytes() >= 32 * kMiB;
   });
   BeginSnapshots(site);
   peer.Act([](PeerAssociation& association) { association.Abort(); });
@@ -162,8 +154,8 @@ void EndOneHugeQueue(Site& site, KnownStall::Variant variant) {
 std::map<std::string, KnownStall> LongQueues() {
   return {{"holes-fill", {PrepareLongQueues, ReleaseLongQueues<Release::kHolesFill>}},
           {"peers-abort", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersAbort>}},
-          {"application-aborts", {PrepareWithoutGathering, ReleaseLongQueues<Release::kApplicationAborts>}},
-          {"peers-restart", {PrepareWithoutGathering, ReleaseLongQueues<Release::kPeersRestart>}},
+          {"application-aborts", {PrepareLongQueues, ReleaseLongQueues<Release::kApplicationAborts>}},
+          {"peers-restart", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersRestart>}},
           {"late-ends", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersRestart, 25>}},
           {"huge-queue", {PrepareOneHugeQueue, EndOneHugeQueue}},
           {"peers-vanish", {PrepareLongQueues, ReleaseLongQueues<Release::kPeersVanish>}}};

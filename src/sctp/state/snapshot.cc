@@ -58,6 +58,16 @@ void Snapshot::Before(const Fact& live) {
   }
 }
 
+size_t Snapshot::LeaveOutSends(const Tcb& tcb) {
+  EnsureImage(tcb.id);
+  const auto owed = owed_.find(tcb.id);
+  if (owed == owed_.end()) return 0;
+  RestateSends(tcb, owed->second, kStepBytes);
+  const size_t lacking = tcb.outbound.CountBefore(owed->second.sends_before);
+  owed_.erase(owed);
+  return lacking;
+}
+
 void Snapshot::CompleteMessages() {
   for (const auto& [id, tsn] : std::exchange(new_fragments_, {})) {
     const auto owed = owed_.find(id);

@@ -29,7 +29,10 @@ class Snapshot {
 
   // Called before `live` is logged and applied.
   void Before(const Fact& live);
-  // In a fork this takes the place of that call, for any fact of the association but its end. It changes only `part`.
+  // Before that call for its end, which would restate the whole send queue. This restates only a step of it, and
+  // returns how many of the oldest sends the follower still lacks. The caller owes it those.
+  size_t LeaveOutSends(const Tcb& tcb);
+  // In a fork this takes the place of Before, for any fact of the association but its end. It changes only `part`.
   // It returns false, having done nothing, if the follower lacks held chunks, which only Before restates in time.
   bool Prepare(const Tcb& tcb, Part& part, Recorder& out) const {
     if (!LacksImage(tcb.id) || part.restated.contains(tcb.id)) return tcb.held.empty() || !owed_.contains(tcb.id);

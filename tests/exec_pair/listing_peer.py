@@ -106,6 +106,8 @@ class ListingPeer:
                 self._emit(INIT_ACK, self._offer() + _pack(_STATE_COOKIE, b"ours"))
             else:
                 self._emit(COOKIE_ECHO, dict(_unpack(value[16:]))[_STATE_COOKIE])
+        elif kind == ABORT and self._their_tag == 0:  # The next attempt is a new association (RFC 9260, 5.3.1).
+            self._tag = 1 + secrets.randbits(31)
         elif kind in (COOKIE_ECHO, COOKIE_ACK):
             if kind == COOKIE_ECHO:
                 self._emit(COOKIE_ACK)

@@ -32,7 +32,20 @@ void AssociationTable::BeforeDisowning() {
   had_before_.clear();
   for (const auto& [id, association] : all) {
     if (association->socket && association->up.local_port == association->socket->port) had_before_.insert(id);
+    (former_[id] = {association->up, association->lost}).up.checkpoint = Bytes();
   }
+  if (former_.size() > Commons::kSlots)
+    std::erase_if(former_, [&](const auto& each) { return !all.contains(each.first); });
+}
+
+const AssociationTable::Former* AssociationTable::FindFormer(client::Association id) const {
+  const auto found = former_.find(id);
+  return found != former_.end() ? &found->second : nullptr;
+}
+
+void AssociationTable::OnStateLost() {
+  for (const auto& [id, association] : all) association->lost = true;
+  for (auto& [id, former] : former_) former.lost = true;
 }
 
 // One that is ending is of use only for its messages: the program reads those and the end, and connects again.
@@ -46,6 +59,7 @@ bool AssociationTable::Fits(const Association& attempt, const Association& candi
 
 AssociationRef AssociationTable::Add(const client::Up& up) {
   const AssociationRef association = all[up.association] = std::make_shared<Association>();
+  former_.erase(up.association);
   association->up = up;
   association->peers = Parse(up.peer_addresses);
   association->locals = Parse(up.local_addresses);
@@ -73,6 +87,7 @@ Association& AssociationTable::FindOrInvent(client::Association id) {
   if (!association || association->forgotten) {
     association = std::make_shared<Association>();
     association->state = State::kDetached;
+    if (const Former* const former = FindFormer(id)) association->up = former->up;
     association->up.association = id;
     association->down = true;
   }

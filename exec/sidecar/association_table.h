@@ -13,6 +13,12 @@ namespace hitless::exec {
 // The gateway's associations and the program's attempts to connect, and which of them a socket may take up.
 class AssociationTable {
  public:
+  // An association of an earlier ownership, whose sends may yet come back.
+  struct Former {
+    client::Up up;
+    bool lost = false;  // with the gateway's state
+  };
+
   explicit AssociationTable(Commons& commons) : commons_(commons) {}
 
   AssociationRef Add(const client::Up& up);
@@ -30,6 +36,8 @@ class AssociationTable {
   // Whether its port says that it is that socket's.
   bool IsOnPortOf(const Association& association, const Socket& socket) const;
   void BeforeDisowning();
+  const Former* FindFormer(client::Association id) const;
+  void OnStateLost();
   // Whether the program, which connects to a peer, can be given an association that there is to that peer already.
   bool Fits(const Association& attempt, const Association& candidate) const;
   // The unclaimed associations that could take the place of that attempt, the oldest first.
@@ -45,6 +53,7 @@ class AssociationTable {
 
  private:
   Commons& commons_;
+  std::map<client::Association, Former> former_;
   sctp_assoc_t last_id_ = SCTP_ALL_ASSOC;
   std::set<std::pair<IpAddress, uint16_t>> with_several_links_;  // peers, by address and port
   absl::flat_hash_set<client::Association> had_before_;  // on their sockets' ports, when the program last was the owner

@@ -67,7 +67,7 @@ void Ownership::OnLost() {
   Log("The gateway has lost its state, and with it all associations.");
   context_.inflow.CollectReads();
   context_.aside.SaveLastCopies();
-  for (const auto& [id, association] : context_.associations.all) association->lost = true;
+  context_.associations.OnStateLost();
   resumed_by_ = context_.now + kResumedWithin;
 }
 

@@ -94,7 +94,7 @@ void Stack::OnEvent(client::Event event) {
       Overloaded{[&](const client::Message& message) { queue(message.association); },
                  [&](const client::SendFailed& failed) {
                    // Those that follow Deposed are of associations which the program has lost whole.
-                   if (is_owner()) queue(failed.message.association);
+                   if (!SetAsideIfLate(failed) && is_owner()) queue(failed.message.association);
                  },
                  [&](const client::PathChanged& path) { queue(path.association); },
                  [&](const client::Down& down) { queue(down.association); },
@@ -115,6 +115,19 @@ void Stack::OnEvent(client::Event event) {
                  [&](const client::SpoolWaits& waits) { Log("{}", waits.reason); },
                  [&](const client::Spooled&) { context_.aside.OnSpooled(); }, [](const auto&) {}},
       event.what);
+}
+
+// The failures of a lost lineage may come long after its ends, when the program knows those associations no more. Any
+// commit consumes such a notice, so it cannot wait to be read.
+bool Stack::SetAsideIfLate(const client::SendFailed& failed) {
+  const AssociationTable::Former* const former = context_.associations.FindFormer(failed.message.association);
+  if (!former || !former->lost) return false;
+  ++context_.counters.sends_failed;
+  Association absent;
+  absent.up = former->up;
+  context_.aside.AddUnsent(absent, failed);
+  if (is_owner()) context_.uplink->NoteAnswer();
+  return true;
 }
 
 // What the program has done is committed before it is given more.

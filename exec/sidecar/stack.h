@@ -40,6 +40,7 @@ class Stack {
   void OnEvent(client::Event event);
   Instant PaceGateway();
   void Tick();
+  bool SetAsideIfLate(const client::SendFailed& failed);
   void CompareClocks();
   void ComplainOfNoRest();
   void CloseDropped();

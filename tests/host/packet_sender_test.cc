@@ -29,7 +29,7 @@ TEST_F(PacketSenderTest, OneDispatchIsEnoughWhateverTheWorkersAreDoing) {
       reads = random() % 4 == 0;
       reader.Wake();
       sender.Flush(Now());
-      while (pool.Dispatch(Now()) <= Now()) continue;
+      for (Instant due = kLongAgo; due <= Now();) due = pool.Dispatch(Now());
     }
     for (const Instant limit = Now() + 10s; sender.backlog() > 0;) {
       ASSERT_LT(Now(), limit) << "work was left with every thread asleep";
@@ -67,7 +67,7 @@ TEST_F(PacketSenderTest, PacketIsSentAgainIfTheLeaseLapsedDuringItsSystemCall) {
   for (const Duration lease : {20ms, 45ms}) {
     sender.set_fence(Instant{1h} + lease);
     sender.Flush(Now());
-    while (pool.Dispatch(Now()) <= Now()) continue;
+    for (Instant due = kLongAgo; due <= Now();) due = pool.Dispatch(Now());
   }
   EXPECT_EQ(sender.backlog(), 0u);
   int copies = 0;

@@ -270,9 +270,9 @@ TEST_F(StarvedWorker, LoopSendsWhatLagsAndStillSeesAHang) {
   PeerNetwork network(pool, loop_, log_, nullptr);
   ASSERT_EQ(network.Open(ConfigOf(Side::kA)), absl::OkStatus());
   const FrozenThread frozen("pool");
-  const auto backlog_after_turn = [&](const auto& clock) {
-    network.sender().Flush(clock());
-    while (pool.Dispatch(clock()) <= Now() && network.sender().backlog() > 0) continue;
+  const auto backlog_after_turn = [&](Instant now) {
+    network.sender().Flush(now);
+    for (Instant due = kLongAgo; due <= Now() && network.sender().backlog() > 0;) due = pool.Dispatch(now);
     return network.sender().backlog();
   };
   const Instant start = Now();
@@ -280,10 +280,10 @@ TEST_F(StarvedWorker, LoopSendsWhatLagsAndStillSeesAHang) {
   network.SetPace({.offloads_receiving = true});
   pool.Dispatch(start);
   for (int count = 0; count < 50; ++count) network.Send({{Address(5), Address(6), Ports().sctp_udp}, Bytes(100)}, 0);
-  EXPECT_EQ(backlog_after_turn([&] { return start; }), 50u);
-  EXPECT_EQ(backlog_after_turn([&] { return start + 5ms; }), 50u);
-  // The job is due by the real clock, and is so again after each step.
-  EXPECT_EQ(backlog_after_turn([] { return Now() + 20ms; }), 0u);
+  EXPECT_EQ(backlog_after_turn(start), 50u);
+  const Instant woken = Now();  // The job is due by the real clock, which on a slow host is long past `start`.
+  EXPECT_EQ(backlog_after_turn(start + 5ms), 50u);
+  EXPECT_EQ(backlog_after_turn(woken + 20ms), 0u);
   EXPECT_FALSE(pool.Hangs(start + 200ms));
   EXPECT_TRUE(pool.Hangs(start + 400ms));
 }

@@ -57,6 +57,8 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [workloads-at-full-scale](workloads-at-full-scale.md): Every workload at its full scale, and two rolls.
 - [writer-in-real-time](writer-in-real-time.md): The WAL's writer runs in real time.
 - [contradictions-of-3.0.0](contradictions-of-3.0.0.md): Where the documents of 3.0.0 contradicted each other.
+- [changed-tests-after-11088ba9](changed-tests-after-11088ba9.md): Are the tests that changed after 11088ba9 as strict as before?.
+- [open-bugs-of-spools-and-libraries](open-bugs-of-spools-and-libraries.md): What is still open in spools and libraries.
 
 ## The designs of 3.0.0
 
@@ -373,6 +375,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [A standby that is cut off as it is admitted takes over with too little](bug-admitted-standby-lacks-facts.md)
 - [aborts-stop-the-loop](bug-aborts-stop-the-loop.md): Aborts of associations with full queues ended other peers' calls.
 - [absent-machine-is-forgotten](bug-absent-machine-is-forgotten.md): An absent machine's disk and spools were forgotten.
+- [allowed-backlog-fails-the-disk-trial](bug-allowed-backlog-fails-the-disk-trial.md): A backlog within the disk's own limits made the pair unprotected.
 - [anothers-association-said-ended](bug-anothers-association-said-ended.md): Another worker's live association was said to have ended.
 - [answer-overtakes-the-backlog](bug-answer-overtakes-the-backlog.md): The answer to an order overtook the backlog that `hitless exec` waits out by it.
 - [answer-to-a-predecessors-request](bug-answer-to-a-predecessors-request.md): A Diameter request got the answer to another subscriber's.
@@ -441,6 +444,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [early-files-lose-unread-copies](bug-early-files-lose-unread-copies.md): Copies that moved to files within seconds were not held.
 - [empty-table-is-full](bug-empty-table-is-full.md): An empty table is "full".
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
+- [end-restates-its-queue](bug-end-restates-its-queue.md): The end of an association owed a follower its whole send queue at once.
 - [ended-overload-is-replayed](bug-ended-overload-is-replayed.md): A radio node's successor was replayed an overload that had ended.
 - [ends-amid-a-rewrite](bug-ends-amid-a-rewrite.md): Long queues that ended amid a rewrite of the WALs stopped the whole pair.
 - [examples-and-ordinary-peers](bug-examples-and-ordinary-peers.md): The examples died of ordinary peers, or harmed them.
@@ -450,6 +454,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-backlog-uses-up-the-claim](bug-exec-backlog-uses-up-the-claim.md): Under `hitless exec`, a large backlog had every association aborted.
 - [exec-calls-that-pass-by](bug-exec-calls-that-pass-by.md): Under `hitless exec`, a child with a clean environment read our header before each message.
 - [exec-cancelled-invite](bug-exec-cancelled-invite.md): A successor was given an INVITE that had been cancelled.
+- [exec-clocks-of-twins](bug-exec-clocks-of-twins.md): A successor judged the age of open requests by another machine's clock.
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
 - [exec-daemon-outlived](bug-exec-daemon-outlived.md): `hitless exec` missed a daemon's failure.
@@ -480,6 +485,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
 - [exec-killed-sidecar-leaves-things](bug-exec-killed-sidecar-leaves-things.md): A kill of `hitless exec` lost held lines, and left the program's children.
 - [exec-last-writes](bug-exec-last-writes.md): `hitless exec` dropped writes that `send` had accepted.
+- [exec-late-notices-lack-their-peer](bug-exec-late-notices-lack-their-peer.md): Late failure notices were set aside without their peer.
 - [exec-late-receipt](bug-exec-late-receipt.md): A late `hitless_done` finished a successor's message.
 - [exec-lingering-wrapper](bug-exec-lingering-wrapper.md): A wrapper that outlived its program cost the associations.
 - [exec-links-swapped](bug-exec-links-swapped.md): A successor was given its links to one peer swapped.
@@ -600,6 +606,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [late-notice-is-discarded](bug-late-notice-is-discarded.md): A program that discards its work at `Deposed` lost failure notices.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
 - [later-copy-is-deleted-unread](bug-later-copy-is-deleted-unread.md): The only copy of a SACKed message was deleted as no longer needed.
+- [later-wal-is-called-corrupt](bug-later-wal-is-called-corrupt.md): A release that is gone back to calls the WAL corrupt.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
 - [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
 - [lists-drawn-at-random](bug-lists-drawn-at-random.md): Among 1,000 peers, half of them just dead, a peer that only the standby missed could go unreported for 5 s.
@@ -652,6 +659,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [peer-never-resends](bug-peer-never-resends.md): An association carried nothing inbound for 40 s, and nobody was told.
 - [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that timed out during a change of roles stayed with a primary that could not hear it.
 - [plea-outlives-its-cause](bug-plea-outlives-its-cause.md): A standby that woke from a pause acted on the plea that its own pause had caused.
+- [podman-refuses-the-fence](bug-podman-refuses-the-fence.md): Under Podman the gateway had no fence, and `doctor` blamed a capability.
 - [pool-ends-free-diameter](bug-pool-ends-free-diameter.md): The pool brought down a healthy freeDiameterd.
 - [pool-hides-open-reads](bug-pool-hides-open-reads.md): A pool that took an application's name hid the reads that `hitless exec` had left open.
 - [pool-says-that-it-listens](bug-pool-says-that-it-listens.md): A pool said that it accepted peers though it could not listen.
@@ -713,6 +721,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [retained-reads-on-new-disks](bug-retained-reads-on-new-disks.md): Retained reads were lost when both machines got new disks in turn.
 - [returning-standby-drops-data](bug-returning-standby-drops-data.md): DATA that reached a returning standby was dropped.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
+- [rewrite-begins-in-a-drain](bug-rewrite-begins-in-a-drain.md): A rewrite of the WAL began in the midst of a drain.
 - [rig-excuses-too-much](bug-rig-excuses-too-much.md): The outside check excused too much, and checked too little.
 - [role-hook-misses-a-kill](bug-role-hook-misses-a-kill.md): The role hook was not told when the gateway was killed.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
@@ -791,6 +800,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [switchover-drops-what-waits](bug-switchover-drops-what-waits.md): A switchover dropped the packets that the primary had read and not processed.
 - [table-copy-diverges](bug-table-copy-diverges.md): A worker's copy of the table stayed wrong, or lost a write as the lineage ended.
 - [table-refused-as-too-old](bug-table-refused-as-too-old.md): Two gateways of version 2 refused the table as too old.
+- [test-reads-the-clock-too-early](bug-test-reads-the-clock-too-early.md): A test of the starved worker failed by chance.
 - [test-sends-before-the-route-is-there](bug-test-sends-before-the-route-is-there.md): A test of the kernel's part could send to an IPv6 address that had no route yet.
 - [timeouts-stop-the-loop](bug-timeouts-stop-the-loop.md): Associations that timed out together stopped the loop.
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.

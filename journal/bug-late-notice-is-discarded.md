@@ -17,6 +17,8 @@ A notice that comes between two ownerships still needs no commit, since none can
 | Let only a `Progress` for its association consume it. | That association has long ended, and a worker may not name it. A program that never does would get the notice again at every deposition. |
 | Defer those between two ownerships until `Resumed`. | A twin may never get one. |
 
+**What the fix broke.** The outside test of these fixes found that a deposition withdrew the parked copies at once, so the notices died with an owner that was killed before its next `Receive` (copies-1). They now stay parked until they have come again.
+
 **Cost.** The library copies each late notice once more. A program that acts on one at once, and is deposed before a commit, gets it again, flagged, as it does a gateway's.
 
 **Tests.** `LateNotice.*`. The simulator's application keeps one only with its commit.

@@ -44,14 +44,15 @@ void LastCopies::VisitHeld(size_t index, Visitor visit) const {
     return is_in;
   };
   if (std::ranges::any_of(batches_, visit_if_in) || std::ranges::any_of(spools_, visit_if_in)) return;
-  const std::deque<LateNotices::Notice>& late = inbox_.late().all();
-  if (index < late.size()) return visit(late[index].lineage, late[index].event, AssociationsOf(late[index].lineage));
+  const LateNotices& late = inbox_.late();
+  if (index < late.size())
+    return visit(late.at(index).lineage, late.at(index).event, AssociationsOf(late.at(index).lineage));
   const auto& [lineage, notice] = inbox_.in_doubt().at(index - late.size());
   visit(lineage, notice.event, AssociationsOf(lineage));
 }
 
 size_t LastCopies::held() const {
-  size_t held = inbox_.late().all().size() + inbox_.in_doubt().size();
+  size_t held = inbox_.late().size() + inbox_.in_doubt().size();
   for (const Batch& batch : batches_) held += batch.entries.size();
   for (const Spool& spool : spools_) held += spool.entries.size();
   return held;

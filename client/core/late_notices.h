@@ -35,18 +35,32 @@ class LateNotices {
   // When the ownership ends. They must come again, and then need no commit.
   std::vector<Event> TakeBack() {
     std::vector<Event> events;
-    for (Notice& notice : std::exchange(notices_, {}))
-      events.push_back({std::move(notice.event.what), /*maybe_seen=*/true});
+    for (Notice& notice : std::exchange(notices_, {})) {
+      events.push_back({notice.event.what, /*maybe_seen=*/true});
+      coming_again_.push_back(std::move(notice));
+    }
     associations_.clear();
     return events;
   }
+  void OnGiven(std::span<const Event> events) {
+    for (auto event = events.begin(); event != events.end() && !coming_again_.empty(); ++event) {
+      const auto* const failed = event->As<SendFailed>();
+      if (failed != nullptr && failed->name == coming_again_.front().event.As<SendFailed>()->name)
+        coming_again_.pop_front();
+    }
+  }
 
-  const std::deque<Notice>& all() const { return notices_; }
+  // Of all that the application is not done with, the oldest first.
+  size_t size() const { return coming_again_.size() + notices_.size(); }
+  const Notice& at(size_t index) const {
+    return index < coming_again_.size() ? coming_again_[index] : notices_.at(index - coming_again_.size());
+  }
   // Whether this ownership has had one of that association, which no gateway knows.
   bool Concern(Association association) const { return associations_.contains(association); }
   bool concern_any() const { return !associations_.empty(); }
 
  private:
+  std::deque<Notice> coming_again_;
   std::deque<Notice> notices_;
   absl::flat_hash_set<Association> associations_;
 };

@@ -198,6 +198,22 @@ TEST_F(LateNotice, IsSetAsideIfTheApplicationDiesBeforeACommit) {
   EXPECT_THAT(SetAside(), ElementsAre("accepted for port 2905"));
 }
 
+TEST_F(LateNotice, IsSetAsideIfTheApplicationIsDeposedAndDiesBeforeItComesAgain) {
+  Start();
+  Run(200ms);
+  ASSERT_EQ(b().server.HandOver(now, "app"), std::nullopt);
+  Run(300ms);
+  Kill(*application);
+  EXPECT_THAT(SetAside(), ElementsAre("accepted for port 2905"));
+}
+
+TEST_F(LateNotice, IsWithdrawnOnceItHasComeAgain) {
+  AfterADeposition();
+  Run(300ms);
+  Kill(*application);
+  EXPECT_THAT(SetAside(), IsEmpty());
+}
+
 class HeldOverAnotherLoss : public HeldForTheSeal {
  protected:
   void EndTheSecondLineage() {

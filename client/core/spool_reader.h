@@ -118,7 +118,7 @@ class SpoolReader {
   void FlushOwn(Instant now, const Session& session);
   void Announce(const Session& owner);
   void Begin();
-  void Gather(Instant now);
+  void Gather(Instant now, const Session& owner);
   LaterCommits LaterCommitsNow() const;
   void Close();
   bool wants_claim() const { return pass_.state == State::kAnnounced && pass_.wanted; }
@@ -136,6 +136,7 @@ class SpoolReader {
 
   Reporter reporter_;
   std::pair<Lineage, Instant> served_since_;  // as far as this library knows
+  std::pair<mailbox::InstanceId, Instant> owned_since_;
   Pass pass_;
   bool is_held_ = false;
   uint32_t readings_ = 0;

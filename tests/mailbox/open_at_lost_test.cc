@@ -276,6 +276,25 @@ TEST_F(HeldForTheSeal, IsNotDecidedAgainAfterAPauseThatNoReaderWouldNotice) {
   EXPECT_THAT(application->Drain(), Contains(HasSubstr("accepted")));
 }
 
+TEST_F(Spools, LeaveOutWhatAnOwnerHasHadThatIsDiallingAgainAfterAHandOver) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  SpoolOnPrimary(wal, /*exact=*/true);
+  Application& former = *std::exchange(application, &Start());
+  Run(200ms);
+  ASSERT_EQ(b().server.HandOver(now, "app"), std::nullopt);
+  former.Disconnect(now, machines);
+  former.core.OnClosed(now, 1);
+  former.silent = true;
+  Lines read;
+  for (int turn = 0; turn < 20; ++turn, Run(20ms)) {
+    former.silent = turn < 5;
+    application->Drain();
+    std::ranges::copy(Read(), std::back_inserter(read));
+  }
+  EXPECT_THAT(read, ElementsAre("up 1", "one"));
+}
+
 TEST_F(Spools, ReleaseIsAnsweredThoughItsOwnerIsReplacedAsStuckMeanwhile) {
   const Bytes wal = Strand({"one", "two"});
   Lose();

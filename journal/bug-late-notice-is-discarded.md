@@ -18,6 +18,7 @@ A notice that comes between two ownerships still needs no commit, since none can
 | Defer those between two ownerships until `Resumed`. | A twin may never get one. |
 
 **What the fix broke.** The outside test of these fixes found that a deposition withdrew the parked copies at once, so the notices died with an owner that was killed before its next `Receive` (copies-1). They now stay parked until they have come again.
+The library also dropped every `Progress` for a late notice's association. A gateway's notice of a later send to that one could then never be consumed, and a worker never yielded (the simulator's `relays`, seed 6200007230). It now drops only those beyond the worker's share.
 
 **Cost.** The library copies each late notice once more. A program that acts on one at once, and is deposed before a commit, gets it again, flagged, as it does a gateway's.
 

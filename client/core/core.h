@@ -78,8 +78,8 @@ class Core {
   bool spool_is_own() const { return spools_.is_own(); }
   Lineage lineage() const { return current_ ? current_->lineage() : Lineage{}; }  // that it owns, or bids for
   bool spool_readable() const { return spools_.readable(); }
-  // As in LateNotices, for an event that the present ownership has taken.
-  bool IsLate(const Event& event) { return event.sequence != 0 && inbox_.late().Concern(event.association()); }
+  // As in LateNotices, for an event that no commit has consumed.
+  bool IsLate(const Event& event) { return inbox_.late().Has(event); }
   size_t earlier_sends() const { return earlier_.sends().size(); }
   bool has_table() const {
     return had_table_ || (current_ && current_->table().version());

@@ -55,6 +55,12 @@ class LateNotices {
   const Notice& at(size_t index) const {
     return index < coming_again_.size() ? coming_again_[index] : notices_.at(index - coming_again_.size());
   }
+  bool Has(const Event& event) const {
+    const auto* const failed = event.As<SendFailed>();
+    const auto same =
+        std::ranges::lower_bound(notices_, event.sequence, {}, [](const Notice& each) { return each.event.sequence; });
+    return failed != nullptr && same != notices_.end() && same->event.As<SendFailed>()->name == failed->name;
+  }
   // Whether this ownership has had one of that association, which no gateway knows.
   bool Concern(Association association) const { return associations_.contains(association); }
   bool concern_any() const { return !associations_.empty(); }

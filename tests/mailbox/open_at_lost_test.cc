@@ -214,6 +214,28 @@ TEST_F(LateNotice, IsWithdrawnOnceItHasComeAgain) {
   EXPECT_THAT(SetAside(), IsEmpty());
 }
 
+TEST_F(Spools, SendThatFailsOnTheAssociationOfALateNoticeCanBeConsumed) {
+  Kill(*application);
+  application = &StartOwner({.per_association = true});
+  application->Drain();
+  ASSERT_EQ(application->Send(id, "late"), Status::kOk);
+  b().more_to_come = application->silent = true;
+  ColdStart();
+  Run(1s);
+  application->silent = false;
+  Run(1500ms);
+  application->Drain();
+  Together([] {});
+  ASSERT_THAT(application->Drain(), Contains(HasSubstr("late")));
+  ASSERT_EQ(application->Commit({{id, "again"}}, ""), Status::kOk);
+  Run();
+  const client::Progress progress{id.value, application->Take().at(0).sequence};
+  ASSERT_TRUE(application->core.CommitProgress({&progress, 1}, {}, std::nullopt));
+  Run();
+  Succeed();
+  EXPECT_THAT(application->Drain(), Not(Contains(HasSubstr("again"))));
+}
+
 class HeldOverAnotherLoss : public HeldForTheSeal {
  protected:
   void EndTheSecondLineage() {

@@ -10,6 +10,7 @@
 Each library names itself in `Hello`. Its items are hidden, and refused by `feed`, exactly while it is connected.
 
 A pass over millions would have counted as a silence, so the library now sweeps them in slices of 2,048.
+A sweep for every batch made 200,000 notices take 3.9 s, so one that follows a mere shrinking now waits 100 ms. An application that finished in that time left them all listed (copies-6). So the last 2,048 do not wait, and `Finish` waits for the withdrawals.
 
 | option | why not |
 | --- | --- |

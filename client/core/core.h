@@ -68,6 +68,7 @@ class Core {
   bool IsVerified(uint64_t number) const { return current_->IsVerified(number); }
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
   // These let the gateway tell an orderly end from a crash, which counts against the messages in hand.
+  bool are_parked_copies_settled() const { return parked_.is_settled(); }  // An orderly end waits for that.
   void OnFinished();
   void OnClosing(bool is_failing = false);
 

@@ -43,8 +43,10 @@ void ParkedCopies::Flush(Instant now, const Lineage& present, std::span<const Li
   }
   if (std::ranges::none_of(links, [&](const Link& link) { return link.Serves(present); })) return;
   if (const auto arrangement = last_copies_.arrangement(); arrangement != arrangement_) {
-    // While the application works them off, each batch would begin a sweep that the next makes useless.
-    if (arrangement.first == arrangement_.first && now < began_at_ + kBetweenSweeps) return;
+    // While the application works many off, each batch would begin a sweep that the next makes useless.
+    if (arrangement.first == arrangement_.first && arrangement.second > kStepsInSlice &&
+        now < began_at_ + kBetweenSweeps)
+      return;
     BeginSweep(now);
   }
   for (size_t step = 0; step < kStepsInSlice && (next_ || !gone_.empty()); ++step) {
@@ -59,6 +61,13 @@ void ParkedCopies::Flush(Instant now, const Lineage& present, std::span<const Li
     }
   }
   if (SendIfItHas(1, links) && !next_ && gone_.empty()) parked_in_.erase(parked_in_.begin(), parked_in_.end() - 1);
+}
+
+bool ParkedCopies::is_settled() const {
+  const bool is_swept =
+      (parked_.empty() && last_copies_.held() == 0) || (!next_ && last_copies_.arrangement() == arrangement_);
+  return is_swept && gone_.empty() && change_.added.empty() && change_.withdrawn.empty() &&
+         aside_.StatusOf(last_request_) != Status::kTimedOut;
 }
 
 void ParkedCopies::BeginSweep(Instant now) {
@@ -93,7 +102,9 @@ bool ParkedCopies::SendIfItHas(size_t items, std::span<const Link> links) {
   change_.parked_in = parked_in_;
   Bytes encoded;
   Encoder{encoded}(change_);
-  if (aside_.Add(encoded, links) == 0) return false;
+  const uint64_t request = aside_.Add(encoded, links);
+  if (request == 0) return false;
+  last_request_ = request;
   change_ = {.are_parked = true};
   bytes_in_change_ = 0;
   return true;

@@ -20,6 +20,8 @@ class ParkedCopies {
   ParkedCopies(const LastCopies& last_copies, AsideRequests& aside) : last_copies_(last_copies), aside_(aside) {}
 
   void Flush(Instant now, const Lineage& present, std::span<const Link> links);
+  // The pair has a copy of all that is held, and of nothing else.
+  bool is_settled() const;
 
  private:
   // Of a message, its name. Of a notice, only the lineage and, in place of the TSN, the send's name.
@@ -48,6 +50,7 @@ class ParkedCopies {
   std::vector<Key> gone_;       // and yet to be withdrawn
   mailbox::AsideChange change_{.are_parked = true};
   size_t bytes_in_change_ = 0;
+  uint64_t last_request_ = 0;
 };
 
 }  // namespace hitless::client

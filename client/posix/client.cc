@@ -229,6 +229,7 @@ class ThreadedClient : public Client {
     const Result last = Mark(timeout);
     const Status status = last ? AwaitAcceptance(last.ticket, deadline - SteadyClock::now()) : last.status;
     std::unique_lock lock(mutex_);
+    AwaitProgress(lock, deadline - SteadyClock::now(), [&] { return core_.are_parked_copies_settled(); });
     core_.OnFinished();
     Flush(lock);
     return status;

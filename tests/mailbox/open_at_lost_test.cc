@@ -207,6 +207,19 @@ TEST_F(LateNotice, IsSetAsideIfTheApplicationIsDeposedAndDiesBeforeItComesAgain)
   EXPECT_THAT(SetAside(), ElementsAre("accepted for port 2905"));
 }
 
+TEST_F(HeldForTheSeal, IsWithdrawnAtOnceAndAnOrderlyEndWaitsForThat) {
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  b().more_to_come = false;
+  for (int turn = 0; application->Drain().empty(); Run(1ms)) ASSERT_LT(++turn, 1000);
+  const client::Ticket commit = application->core.Commit({}, std::nullopt).ticket;
+  for (int turn = 0; application->core.Acceptance(commit) != Status::kOk; Run(1ms)) ASSERT_LT(++turn, 100);
+  EXPECT_FALSE(application->core.are_parked_copies_settled());
+  Run();
+  EXPECT_TRUE(application->core.are_parked_copies_settled());
+  Kill(*application);
+  EXPECT_THAT(SetAside(), IsEmpty());
+}
+
 TEST_F(LateNotice, IsWithdrawnOnceItHasComeAgain) {
   AfterADeposition();
   Run(300ms);

@@ -1,6 +1,6 @@
 # Late failure notices were set aside without their peer
 
-Found by the outside test of last copies (copies-2). Status: mended.
+Found by the outside test of last copies (copies-2 and copies-7). Status: mended.
 
 **How it showed.** After a blackout one machine returned late. The program's unconfirmed sends were then listed as `unsent` with no address and no ports, so `feed` could not send them.
 

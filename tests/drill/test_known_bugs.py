@@ -51,6 +51,7 @@ def test_drill_passes(workload, seed):
         known("exec-catches-up-slowly", "exec-hot", 4),
         known("exec-catches-up-slowly", "exec-hurried", 2),
         known("probation-leaves-a-hole", "lone-disk", 81408, shows="in_sacked_lost"),
+        known("filling-wal-passes-for-damage", "spool-memory", 9101, shows="spool_damaged x", by_chance=True),
         known("closes-that-meet-a-dead-path", "holding", 3101, shows="abort_from_peer x"),
         mended("slow-handshakes", 2),
         known("choked-link-stalls-the-peers", "choked-link", 1),

@@ -101,8 +101,13 @@ TEST_F(AfterARestart, OfBothMachinesALogThatOnlyOneWroteIsSpooled) {
   EXPECT_GE(pair.spooled_messages, tsn);
 }
 
+// In milliseconds. After the longer time a lone primary needs its mate's word, whatever its note says.
+class AwayFor : public AfterARestart, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(, AwayFor, testing::Values(400, 2000));
+
 // The standby is admitted while the primary's disk hangs, so no commit comes between.
-TEST_F(AfterARestart, AFormerRecordHidesNoStandbyThatWasAdmittedSince) {
+TEST_P(AwayFor, AFormerRecordHidesNoStandbyThatWasAdmittedSince) {
   Serve(/*single=*/false);
   pair.Kill(Side::kB);
   pair.RunFor(1s);
@@ -113,7 +118,7 @@ TEST_F(AfterARestart, AFormerRecordHidesNoStandbyThatWasAdmittedSince) {
   for (int step = 0; step < 500 && !pair.arbiter().record->standby; ++step) pair.RunFor(1ms);
   pair.Kill(Side::kA);
   pair.disk_stalls.reset();
-  pair.RunFor(2s);
+  pair.RunFor(GetParam() * 1ms);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
   pair.arbiter() = alone;
   Restart({Side::kA});

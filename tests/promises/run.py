@@ -59,6 +59,8 @@ AFTER_DESTRUCTION = {
     *WITHOUT_LATEST_COPY,
     "in_sacked_lost_told",
     "out_lost_told",
+    "in_kept_by_two_instances",
+    "send_listed_to_two_instances",
     "in_sacked_never_seen_by_ledger",
     "in_seen_but_never_committed_by_ledger",
     "out_accepted_vanished_by_ledger",

@@ -40,7 +40,7 @@ def commit(run, log, number, is_accepted=True):
 
 @pytest.mark.parametrize("kind, finding", [(RECEIVE, "in_duplicate"), (SEND_FAILED, "send_listed_twice")])
 @pytest.mark.parametrize("error", [None, "accepted", "unflagged", "one process", "after the other's commit"])
-def test_two_twins_keep_only_what_the_first_had_in_hand_at_a_loss(kind, finding, error):
+def test_what_a_twin_had_in_hand_at_a_loss_is_told_from_any_other_repeat(kind, finding, error):
     run = Run()
     run.mode = "twin"
     run.resume("twin1")
@@ -59,7 +59,9 @@ def test_two_twins_keep_only_what_the_first_had_in_hand_at_a_loss(kind, finding,
 
     for step in (second, first) if error == "after the other's commit" else (first, second):
         step()
-    assert (finding in run.findings()) == bool(error)
+    findings = run.findings()
+    assert (finding in findings) == bool(error)
+    assert any(each.endswith("two_instances") for each in findings) == (not error)
 
 
 @pytest.mark.parametrize("error", [None, "released", "unflagged"])

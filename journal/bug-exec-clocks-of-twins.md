@@ -17,4 +17,4 @@ Found by reading, and listed with 3.0.0. Status: mended.
 
 **Cost.** 24 bytes in the application's checkpoint. If the clocks differ, a successor writes each inherited read again.
 
-**Tests.** `tests/exec_pair/test_clocks.py`.
+**Tests.** `tests/exec_pair/test_clocks.py`. What is left is its expected failure, `*_does_not_trust_its_clock`.

@@ -10,7 +10,7 @@ Found by reading, as a lead of 3.1.0, and by the outside test of the connectors 
 
 **Rejected.** To allow it on the same association under `--on-succession keep`. The UE's connection may have ended meanwhile, and nothing shows that.
 
-**What is left.** On another port and without a payload protocol, only `--replay` names the protocol, and `feed` does not know that option.
+**What is left.** On another port and without a payload protocol, only `--replay` names the protocol, and `feed` does not know that option. `AboutUe.KnownBugMessageWithNeither*` shows that.
 
 **Cost.** Such messages can only be exported or dropped.
 

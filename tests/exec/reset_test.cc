@@ -278,9 +278,13 @@ TEST(AboutUe, AResetIsSinceItEndsConnectionsThatMayBeNewOnes) {
   for (const Bytes& each : {About(1), Pdu(0, kReset, {{88, {0x40, 0, 0x40, 1}}}), kAcknowledgement}) {
     EXPECT_TRUE(IsAboutUe(each, 60, 1, 2));
     EXPECT_TRUE(IsAboutUe(each, 0, 1, 38412));
-    EXPECT_FALSE(IsAboutUe(each, 0, 1, 2));
   }
   EXPECT_FALSE(IsAboutUe(kProbe, 60, 1, 2));
+}
+
+// Fails with: is fed like any other
+TEST(AboutUe, KnownBugMessageWithNeitherAPayloadProtocolNorTheWellKnownPortIsKnown) {
+  EXPECT_TRUE(IsAboutUe(About(1), 0, 1, 2)) << "It is fed like any other.";
 }
 
 // As Wireshark decodes them: the identifiers are 0x010203 and 0x0405.

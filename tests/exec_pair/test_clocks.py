@@ -54,6 +54,21 @@ def test_a_twin_whose_clock_is_ahead_is_given_them_after_a_takeover(run, peer, p
     assert b"request" in got
 
 
+@pytest.mark.xfail(shows="it goes by its wall clock")
+def test_a_successor_that_starts_after_a_takeover_does_not_trust_its_clock(run, peer, port, lab, clock):
+    ahead = clock(60)
+    first, association = run(KEEPS_OPEN, *BY_ECHO), peer.connect(port)
+    peer.send(association, b"request")
+    peer.await_messages(1)
+    first.crash()
+    lab.kill(primary := lab.primary())
+    lab.start(primary)
+    lab.await_protection()
+    run(ECHO % "", *BY_ECHO, preload=ahead)
+    peer.send(association, b"the end")
+    assert b"request" in peer.await_last(b"the end"), "it goes by its wall clock"
+
+
 def test_a_successor_whose_clock_is_behind_is_not_given_an_old_request(run, peer, port, aside, clock):
     first, association = run(KEEPS_OPEN, *BY_ECHO), peer.connect(port)
     peer.send(association, b"request")

@@ -60,10 +60,10 @@ bool Snapshot::FillBlanks() {
   for (auto number = deliveries.LastThrough(*newest); number > *after; number = deliveries.LastThrough(*newest)) {
     if (effort >= kStepSize) return true;
     const Delivery& delivery = *deliveries.Find(*number);
-    delivery.Visit(Overloaded{[&](const SendFailed& failed) {
-                                out_.Record(Restated<SendFailed>{application, *number, failed});
-                              },
-                              [](const auto&) {}});
+    const auto restate = [&, &name = application](const SendFailed& failed) {
+      out_.Record(Restated<SendFailed>{name, *number, failed});
+    };
+    delivery.Visit(Overloaded{restate, [](const auto&) {}});
     effort += delivery.charge();
     *newest = {number->value - 1};
   }

@@ -59,6 +59,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [contradictions-of-3.0.0](contradictions-of-3.0.0.md): Where the documents of 3.0.0 contradicted each other.
 - [changed-tests-after-11088ba9](changed-tests-after-11088ba9.md): Are the tests that changed after 11088ba9 as strict as before?.
 - [open-bugs-of-spools-and-libraries](open-bugs-of-spools-and-libraries.md): What is still open in spools and libraries.
+- [mutants-settled](mutants-settled.md): The planted bugs that had never been settled.
 
 ## The designs of 3.0.0
 
@@ -423,6 +424,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [data-goes-by-a-mate-that-misses-its-peer](bug-data-goes-by-a-mate-that-misses-its-peer.md): DATA went by a mate that missed its peer, and the association ended.
 - [dead-workers-keep-successors-out](bug-dead-workers-keep-successors-out.md): The connections of a vanished machine kept its successor's out.
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
+- [deposition-is-not-heard-in-time](bug-deposition-is-not-heard-in-time.md): A deposed owner begins more batches before it hears of that.
 - [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
 - [diameter-identity-and-state](bug-diameter-identity-and-state.md): Another Diameter identity went unnoticed, and the Origin-State-Id told the wrong thing.
 - [directive-lost-at-an-admission](bug-directive-lost-at-an-admission.md): A directive that was called safe was lost at an admission.
@@ -552,6 +554,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
 - [fence-refused-by-newer-kernels](bug-fence-refused-by-newer-kernels.md): The fence did not load on Linux 7.
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
+- [filling-wal-passes-for-damage](bug-filling-wal-passes-for-damage.md): Without `wal.always`, a WAL that was filling passes for damage.
 - [finish-before-the-news](bug-finish-before-the-news.md): `Finish` said yes for commits that no gateway had.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
 - [finish-is-forgotten](bug-finish-is-forgotten.md): A rolling restart takes back the 60 s after `Finish`.
@@ -578,6 +581,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [gap-that-another-copy-closes](bug-gap-that-another-copy-closes.md): A spool was called damaged after two WALs had been filling.
 - [guide-and-python-crash](bug-guide-and-python-crash.md): The guide's code for spools, and an older Python package, ended their process.
 - [half-a-commit](bug-half-a-commit.md): A worker saw half of another's commit.
+- [hand-over-repeats-notices](bug-hand-over-repeats-notices.md): After a hand-over, the twin's spool repeated what the former owner had had.
 - [hidden-gap-blocks](bug-hidden-gap-blocks.md): Hiding the gap blocks made a stall of 2 s one of 3 to 19 s.
 - [history-of-a-restored-arbiter](bug-history-of-a-restored-arbiter.md): `history` named the wrong primary after the arbiter was restored.
 - [hitches-put-off-failsafe-mode](bug-hitches-put-off-failsafe-mode.md): Hitches in the heartbeats put failsafe mode off.

@@ -60,6 +60,7 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [changed-tests-after-11088ba9](changed-tests-after-11088ba9.md): Are the tests that changed after 11088ba9 as strict as before?.
 - [open-bugs-of-spools-and-libraries](open-bugs-of-spools-and-libraries.md): What is still open in spools and libraries.
 - [mutants-settled](mutants-settled.md): The planted bugs that had never been settled.
+- [outside-tests-of-3.1.0](outside-tests-of-3.1.0.md): The outside tests of 3.1.0.
 
 ## The designs of 3.0.0
 

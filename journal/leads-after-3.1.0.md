@@ -1,22 +1,16 @@
 # What the fixes of 3.1.0 left undone
 
-The open bugs are in [the known issues](../docs/known-issues.md), and the testers' leads in [their report](outside-tests-of-3.0.0.md). Most of the leads below come from reading the code.
+The open bugs are in [the known issues](../docs/known-issues.md), and the testers' leads in the reports on [3.0.0](outside-tests-of-3.0.0.md) and [3.1.0](outside-tests-of-3.1.0.md). Most of the leads below come from reading the code.
 
 ## Checks that fell short
 
 | what was to be run | what was |
 | --- | --- |
-| 20,000 seeds of the proxy | 2,100 on the last code or near it, and 7,000 before. The 200 of `make test` miss the mutant of proxy-1. |
 | 1,000 successions under `hitless exec` | 750, with loss but no delay. Behind the proxy, 1,000. |
 | 300 fresh storms with spools and spares | five random runs, and 100 to 200 seeds of each class |
-| random listeners, NATs and firewalls | not written |
 | the outside rig under `rest` and `answer` | only a scenario without a contract |
 
-The second round of fixes, those of the finds `pools`, `programs`, `spools`, `engine` and `verdicts`, has had no new tester.
-
 ## Leads from the work on the peak
-
-No tester has tried the changes for speed, nor the fixes that were made beside them. [A second reader](changed-tests-at-the-peak.md) has read them.
 
 **Associations that ended, untraced.** Five ended at 600,000 messages/s in a run from which the host stole 121 s. With 20,000 associations on half a core, [202 ended in one run](sends-wait-for-sacks.md#crowds-on-slow-cores), against 5 and 0 before.
 `multihomed --seed 4902` with 40 churners, a dead path and a switchover stalled for 10.1 s.

@@ -1,6 +1,6 @@
 # Open bugs whose fixes were weighed, and not built
 
-Each of these was read against the code for a fix. None was built, so there are no numbers. The reasons are here so that the next attempt can begin further on.
+Each of these was read against the code for a fix. None was built, so there are no numbers. The reasons are here so that the next attempt can begin further on. All but the rows on `rest` and osmo-stp have been mended or refuted since, mostly in other ways: see each bug's file.
 
 | bug | the fix that was weighed | why not |
 | --- | --- | --- |

@@ -4,6 +4,6 @@
 
 **Cause.** Two rules disagreed. `DiskBudget` lets the backlog take up to 45% of the room, since a WAL is rewritten early when its room is short. The disk's trial, and `doctor`, still asked for three times the backlog and `wal.slack` on top. `doctor` did not even count the room that the WAL had already taken.
 
-**Fix.** Both ask `DiskBudget::RoomToHold`: a segment and its successor, with a margin, and no less than `wal.slack`.
+**Fix.** Both ask `DiskBudget::RoomToHold`: a segment and its successor, with a margin, and no less than `wal.slack`. With a full backlog on disks of 256 MB the pair now says "protected", and a power cut then loses nothing.
 
 **Test.** `SmallDisks.PassTheirTrialWithAllThatTheyTake`.

@@ -54,10 +54,11 @@ TEST_F(SmallDisks, TakeNoBacklogThatCouldNotBeRead) {
 
 TEST_F(SmallDisks, PassTheirTrialWithAllThatTheyTake) {
   pair.disk_size = kDisk;
-  pair.wal_slack = kDisk / 4;
+  pair.wal_slack = kDisk / 4 * 3;
   OpenAssociations();
   OfferABacklog();
   const size_t held = pair.node(Side::kA).store().inbound_bytes();
+  ASSERT_GT(held, kDisk / 10);
   EXPECT_LE(pair.room_asked, kDisk);
   EXPECT_GT(pair.room_asked, 2 * held);
 }

@@ -24,7 +24,7 @@ With [sends that are left out of the end](bug-end-restates-its-queue.md) too, on
 | --- | --- | --- |
 | the application aborts them | 0.3 | 0.7 |
 | their peers restart | 1.1 | 0.7 |
-| their peers vanish | 0.6 | not run |
+| their peers vanish | 0.6 | 0.3 |
 | their peers abort | 0.3 | not run |
 | their holes fill | 0.1 | 0.8 |
 

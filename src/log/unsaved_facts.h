@@ -37,8 +37,9 @@ class UnsavedFacts {
   }
 
  private:
-  // Only a primary that has waived its disks gets so far.
-  static constexpr size_t kMostBytes = 32 * kMiB;
+  // Only a primary that has waived its disks gets so far. Back-pressure goes by time too, so in an overload the others
+  // lack a few tenths of a second of the log. To forget any of that makes a survivor wait for its whole snapshot.
+  static constexpr size_t kMostBytes = 256 * kMiB;
 
   struct Turn {
     replication::LogIndex index;

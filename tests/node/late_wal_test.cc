@@ -127,6 +127,22 @@ TEST_F(LateWal, OfASuccessorThatHadStoppedWritesFirstWhatNoDiskHas) {
   ExpectEverySackOnADisk();
 }
 
+// Of these commits, only the last checkpoint is left to write.
+TEST_F(LateWal, OfASuccessorWritesFirstWhatNoDiskHasThoughAnOverloadHasMadeThatMuch) {
+  pair.disk_stalls = Side::kB;
+  PassThrough(1400);
+  pair.sound_disk = Side::kB;
+  pair.disk_full = true;
+  for (uint64_t request = 1; request <= 570; ++request)
+    pair.BeforeNextTurn(Side::kA, mailbox::frame::Commit{.first = {request}, .checkpoint = Bytes(60 * kKiB)});
+  pair.RunFor(200ms);
+  TakeOver();
+  MendDiskOfB();
+  EXPECT_TRUE(SuccessorSacksWithin(3500ms));
+  EXPECT_EQ(state(Side::kB), WalState::kFilling);
+  ExpectEverySackOnADisk();
+}
+
 TEST_F(LateWal, OfASuccessorWritesFirstTheCheckpointsAndReleasesThatNoDiskHas) {
   pair.spools.emplace_back();
   pair.disk_stalls = Side::kB;

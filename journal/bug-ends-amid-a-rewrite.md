@@ -4,7 +4,7 @@
 
 **Cause.** An end first restates its queue to each follower that is amid a snapshot. `WorkPace` let them go by the clock, at 333 MB/s, whatever the disks took. Every commit then waited behind all of that.
 
-**Fix.** The ends and the filled holes share one pace, which also stops while 8 MiB of what it has released is not committed. So they put at most that much before anybody's commit.
+**Fix.** The ends have a pace and the filled holes another. Each also stops while 8 MiB of what it has released is not committed. So they put at most twice that much before anybody's commit.
 
 | other option | why not |
 | --- | --- |
@@ -31,3 +31,6 @@ With [sends that are left out of the end](bug-end-restates-its-queue.md) too, on
 **Cost.** Behind commits of over 20 ms, long queues drain more slowly than before: at 80 MB/s if a commit takes 0.1 s.
 
 **Test.** `LongQueues.AbortsWaitWhileTheEarlierOnesAreNotCommitted`.
+
+**Our first form had one pace for both,** and the ends always asked first. The outside test of this fix (limits2-1) had a healthy peer lose one packet while 1,000 full associations ended. Its messages were acknowledged, and waited 5.7 s for the last end.
+`LongQueues.MessagesBehindABystandersHoleDoNotWaitForTheEndsOfOthers` is the test.

@@ -125,7 +125,7 @@ PacketQueue Ingress::TakeUnprocessed() {
 
 Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const std::optional<CostlyPackets::Name> costly = CostlyPackets::NameOf(store_, datagram);
-  if (!costly || (costly_.empty() && engine_.pace().due_at() <= context_.watch.now()))
+  if (!costly || (costly_.empty() && engine_.paces().ends.due_at() <= context_.watch.now()))
     return Take(datagram, arrival, costly.has_value());
   if (!datagram.IsIntact()) return Take(datagram, arrival, /*is_costly=*/false);  // It must not stand for a repeat.
   context_.counters.packets_shed += !costly_.Push(context_.watch.awake(), *costly, datagram, arrival);
@@ -140,7 +140,7 @@ Duration Ingress::Take(const sctp::Datagram& datagram, sctp::Arrival arrival, bo
   const size_t assembled = held - std::min(held, store_.held_bytes());
   if (is_costly) {
     const size_t returned = outbound - std::min(outbound, store_.outbound_bytes());
-    engine_.pace().Charge(context_.watch.now(), assembled, returned);
+    engine_.paces().ends.Charge(context_.watch.now(), assembled, returned);
   } else {
     assembled_this_turn_ += assembled;
   }

@@ -73,7 +73,7 @@ class Ingress {
   Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
   Duration Take(const sctp::Datagram& datagram, sctp::Arrival arrival, bool is_costly);
   void TakeCostly();
-  Instant CostlyDueAt() const { return costly_.empty() ? kNever : engine_.pace().due_at(); }
+  Instant CostlyDueAt() const { return costly_.empty() ? kNever : engine_.paces().ends.due_at(); }
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;
   // Whether the peer could as well have sent it to this machine.

@@ -195,7 +195,7 @@ Instant Primary::EndTurn() {
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
-  const uint64_t released_bytes = engine_->pace().released();
+  const sctp::WorkPaces::Released released_bytes = engine_->paces().released();
   const bool has_released = std::exchange(released_bytes_, released_bytes) != released_bytes;
   if (has_released) uncommitted_releases_.emplace_back(gate_.Mark(), released_bytes);
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
@@ -214,12 +214,11 @@ Instant Primary::EndTurn() {
 
 // Returns whether the pace may now let more go.
 bool Primary::NoteCommittedReleases() {
-  sctp::WorkPace& pace = engine_->pace();
-  const bool was_stopped = pace.due_at() == kNever;
+  bool may_go_on = false;
   for (; !uncommitted_releases_.empty() && uncommitted_releases_.front().first <= gate_.passed();
        uncommitted_releases_.pop_front())
-    pace.OnCommitted(uncommitted_releases_.front().second);
-  return was_stopped && pace.due_at() != kNever;
+    may_go_on |= engine_->paces().OnCommitted(uncommitted_releases_.front().second);
+  return may_go_on;
 }
 
 Instant Primary::NextRelease() {

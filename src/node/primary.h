@@ -134,8 +134,8 @@ class Primary final : public Work, private sctp::PacketSink {
   Instant leased_at_ = kLongAgo;
   bool mate_was_cut_off_ = false;
   std::optional<AwakeTime> predecessor_heard_at_;  // until our first output
-  uint64_t released_bytes_ = 0;                    // by sctp::WorkPace, until the last turn
-  std::deque<std::pair<GateMark, uint64_t>> uncommitted_releases_;
+  sctp::WorkPaces::Released released_bytes_;       // until the last turn
+  std::deque<std::pair<GateMark, sctp::WorkPaces::Released>> uncommitted_releases_;
 };
 
 }  // namespace hitless::node

@@ -161,7 +161,7 @@ void Engine::Settle() {
   for (const auto& shard : parts_->association_table.shards()) shard->HandInCounters();
 }
 
-WorkPace& Engine::pace() { return parts_->common.pace; }
+WorkPaces& Engine::paces() { return parts_->common.paces; }
 
 void Engine::SetAllowance(const flow::Allowance& allowance) { parts_->common.allowance = allowance; }
 

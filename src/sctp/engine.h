@@ -85,8 +85,8 @@ class Engine {
   // All that it has done so far, by the prices in work.h.
   Duration work() const;
 
-  // The node charges it for the packets that end long queues, and tells it of the commits.
-  WorkPace& pace();
+  // The node charges them for the packets that end long queues, and tells them of the commits.
+  WorkPaces& paces();
   // While it limits, the windows narrow.
   void SetAllowance(const flow::Allowance& allowance);
   // In every turn; see Lateness.

@@ -103,6 +103,17 @@ TEST_F(LongQueues, FillersAreAcknowledgedBeforeTheirQueuesAreDelivered) {
   for (uint16_t index = 0; index < kCrowd; ++index) EXPECT_EQ(acknowledged[index], kQueued);
 }
 
+TEST_F(LongQueues, MessagesBehindABystandersHoleDoNotWaitForTheEndsOfOthers) {
+  Open();
+  FillSendQueues();
+  for (uint32_t tsn = 2; tsn <= 10; ++tsn) Send(kCrowd, Message(tsn, kSize));
+  AbortAll();
+  Send(kCrowd, Message(1, 10));
+  pair.RunFor(8 * pair.tick);
+  EXPECT_GT(store().associations(), kCrowd / 2);
+  EXPECT_EQ(store().held_bytes(), 0U);
+}
+
 TEST_F(LongQueues, SuccessorDeliversWhatWasOwed) {
   Open();
   HoldBehindHoles();

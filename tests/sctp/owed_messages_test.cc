@@ -13,7 +13,7 @@ class OwedMessages : public ::testing::Test, protected GatewayAndPeer {
     gateway.format_level = FormatLevel::k3_1;
     Connect();
     for (uint32_t number = 2; number <= kQueued; ++number) peer.Send(peer.Data(number, std::string(1000, 'x')));
-    gateway.engine().pace().Charge(gateway.now() + 10s, 0, 0);
+    gateway.engine().paces().deliveries.Charge(gateway.now() + 10s, 0, 0);
     peer.Take();
     peer.Send(peer.Data(1, "filler"));
   }

@@ -38,7 +38,7 @@ struct Common {
   bool has_blocked_address = false;        // An association has just confirmed one, so the PeerSweep is due.
   bool has_standby = false;
   PathMtus path_mtus{};
-  WorkPace pace{};
+  WorkPaces paces{};
   OwedDeliveries owed_deliveries{};
   AbsentApplications absent{};
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.

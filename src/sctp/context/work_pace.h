@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/time.h"
 #include "sctp/state/tcb.h"
 
@@ -24,7 +26,11 @@ class WorkPace {
 
   // The bytes so far. Once the facts of that moment are committed, the node hands the number back.
   uint64_t released() const { return released_; }
-  void OnCommitted(uint64_t released) { committed_ = released; }
+  bool OnCommitted(uint64_t released) {
+    const bool had_stopped = due_at() == kNever;
+    committed_ = released;
+    return had_stopped && due_at() != kNever;
+  }
 
  private:
   static constexpr Duration kAtOnce = 1ms;
@@ -33,6 +39,20 @@ class WorkPace {
   Instant done_at_ = kLongAgo + kAtOnce;
   uint64_t released_ = 0;
   uint64_t committed_ = 0;
+};
+
+// Each kind has a pace of its own, so that a healthy peer's messages never wait for other associations' ends.
+struct WorkPaces {
+  WorkPace ends;
+  WorkPace deliveries;
+
+  using Released = std::pair<uint64_t, uint64_t>;
+  Released released() const { return {ends.released(), deliveries.released()}; }
+  // Returns whether that lets one go on which had stopped.
+  bool OnCommitted(const Released& released) {
+    const bool frees_ends = ends.OnCommitted(released.first);
+    return deliveries.OnCommitted(released.second) || frees_ends;
+  }
 };
 
 }  // namespace hitless::sctp

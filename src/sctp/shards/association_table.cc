@@ -142,22 +142,22 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
 }
 
 void AssociationTable::ClosePaced(const Tcb& tcb, const Ending& ending) {
-  common_.pace.Charge(common_.now, tcb.held.bytes(), tcb.outbound.bytes());
+  common_.paces.ends.Charge(common_.now, tcb.held.bytes(), tcb.outbound.bytes());
   Close(tcb, ending);
 }
 
 // Thousands time out together when a network fails. Any other ending has come with a packet, which the node has paced.
 void AssociationTable::OnEnding(const Tcb& tcb, const Ending& ending) {
   if (ending.reason != CloseReason::kPeerUnreachable) return Close(tcb, ending);
-  if (common_.pace.due_at() <= common_.now) return ClosePaced(tcb, ending);
+  if (common_.paces.ends.due_at() <= common_.now) return ClosePaced(tcb, ending);
   timed_out_.emplace(tcb.id, ending);
 }
 
 // A peer that has answered meanwhile keeps its association.
 Instant AssociationTable::CloseTimedOut() {
-  if (timed_out_.empty() || common_.pace.due_at() > common_.now)
-    return timed_out_.empty() ? kNever : common_.pace.due_at();
-  while (!timed_out_.empty() && common_.pace.due_at() <= common_.now) {
+  if (timed_out_.empty() || common_.paces.ends.due_at() > common_.now)
+    return timed_out_.empty() ? kNever : common_.paces.ends.due_at();
+  while (!timed_out_.empty() && common_.paces.ends.due_at() <= common_.now) {
     const auto first = timed_out_.extract(timed_out_.begin());
     const Association* const association = Find(first.key());
     if (association && association->paths().peer_unreachable()) ClosePaced(association->tcb(), first.mapped());
@@ -166,15 +166,16 @@ Instant AssociationTable::CloseTimedOut() {
 }
 
 Instant AssociationTable::DeliverOwed() {
+  WorkPace& pace = common_.paces.deliveries;
   OwedDeliveries& all = common_.owed_deliveries;
-  if (all.empty() || common_.pace.due_at() > common_.now) return all.empty() ? kNever : common_.pace.due_at();
-  while (!all.empty() && common_.pace.due_at() <= common_.now) {
+  if (all.empty() || pace.due_at() > common_.now) return all.empty() ? kNever : pace.due_at();
+  while (!all.empty() && pace.due_at() <= common_.now) {
     const OwedDeliveries::Owed owed = all.Pop();
     const Tcb* const tcb = common_.store.table().Find(owed.id);
     if (!tcb) continue;
     const size_t held = common_.store.held_bytes();
     ShardFor(owed.id).Deliver(*tcb, owed);
-    common_.pace.Charge(common_.now, held - common_.store.held_bytes(), 0);
+    pace.Charge(common_.now, held - common_.store.held_bytes(), 0);
   }
   return common_.now;  // The user has been flushed already.
 }

@@ -36,7 +36,7 @@ class AssociationTable final : private Shard::Owner {
   // Ends an association, up or not, to which nothing has been dealt. The TCB is gone afterwards.
   void Close(const Tcb& tcb, const Ending& ending);
   // The ends that we choose the time for keep to one pace. The second is for when the first has come.
-  Instant next_paced_close_at() const { return common_.pace.due_at(); }
+  Instant next_paced_close_at() const { return common_.paces.ends.due_at(); }
   void ClosePaced(const Tcb& tcb, const Ending& ending);
   // A handshake has broken an invariant as it read this packet. The association that the packet is for ends, if any.
   void OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault);

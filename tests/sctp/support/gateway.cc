@@ -191,7 +191,7 @@ void Gateway::Send(AssociationId id, Message message) {
 }
 
 void Gateway::Flush() {
-  engine_->pace().OnCommitted(engine_->pace().released());
+  engine_->paces().OnCommitted(engine_->paces().released());
   constexpr int kTurnsOfALivelock = 10'000;
   for (int turns = 0; (deadline_ = engine_->Flush(now_, linger)) <= now_ || engine_->dealt_packets().is_taken;
        ++turns) {

@@ -25,7 +25,8 @@ The filler could also be acknowledged at once, and the messages released in slic
 **Cause.** Its fillers waited their turn for up to 5 s. A COOKIE ACK clears usrsctp's count of errors, but not that of a chunk's sends, and it aborts at the thirtieth.
 
 **Fix.** We built what we had only considered. A filler before a long queue is held like any other chunk, and acknowledged with the turn. Its association joins the `OwedDeliveries`, which are delivered at the pace, the shortest queue first. `CostlyPackets` now holds only ends.
-The two objections were small. A successor notes each association that holds anything as it wakes it, and searches that queue at the pace. And an end first delivers what is owed, so the last packet of a close waits for the pace, when the peer has already finished.
+The two objections were small. A successor notes each association that holds anything as it wakes it, and searches that queue at the pace. And an end first delivers what is owed, so a graceful one waits for the pace, when the peer has already finished.
+At first the peer's SHUTDOWN ACK waited for that, and usrsctp gave up 24 closes of 33 (limits2-2). Now it gets its SHUTDOWN COMPLETE at once, and only the `Down` waits.
 
 | other option | why not |
 | --- | --- |

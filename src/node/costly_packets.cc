@@ -13,7 +13,7 @@ size_t RoomOf(const PacketQueue::Entry& entry) { return sizeof entry + entry.pac
 
 bool MayEndAssociation(ByteView packet) {
   using enum wire::ChunkType;
-  return std::ranges::any_of(std::array{kAbort, kCookieEcho, kShutdownAck, kShutdownComplete},
+  return std::ranges::any_of(std::array{kAbort, kCookieEcho, kShutdownComplete},
                              [&](wire::ChunkType type) { return wire::SeemsToBeginWith(type, packet); });
 }
 

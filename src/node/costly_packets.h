@@ -8,7 +8,7 @@
 
 namespace hitless::node {
 
-// The packets that may end an association which holds much: an ABORT, the last of a close, and the cookie of a
+// The packets that may end an association which holds much: an ABORT, a SHUTDOWN COMPLETE, and the cookie of a
 // restart. They are taken at the engine's WorkPace, from each peer in turn. All other packets overtake them, as they
 // might have in the network.
 class CostlyPackets {

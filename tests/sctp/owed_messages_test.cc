@@ -31,9 +31,23 @@ TEST_F(OwedMessages, AreAcknowledgedAtOnceAndDeliveredInTheirOrder) {
 TEST_F(OwedMessages, ComeBeforeAGracefulEndThatMissesNothing) {
   peer.Send(peer.Shutdown(0));
   peer.Send(peer.Plain(kShutdownComplete));
+  gateway.Advance(11s);
   EXPECT_EQ(inbox().messages.size(), kQueued);
   ASSERT_TRUE(EndedBy(CloseReason::kShutdown));
   EXPECT_FALSE(inbox().downs[0].inbound_may_be_missing);
+}
+
+TEST_F(OwedMessages, DoNotHoldUpThePeersPartOfOurClose) {
+  gateway.engine().Shutdown(id);
+  gateway.Flush();
+  peer.Send(peer.Plain(kShutdownAck));
+  EXPECT_EQ(peer.Take(kShutdownComplete).size(), 1U);
+  gateway.Advance(5s);
+  EXPECT_EQ(peer.Take(kShutdown), Lines{}) << "the peer would abort that";
+  ASSERT_TRUE(inbox().messages.empty());
+  gateway.Advance(6s);
+  EXPECT_EQ(inbox().messages.size(), kQueued);
+  EXPECT_TRUE(EndedBy(CloseReason::kShutdown));
 }
 
 TEST_F(OwedMessages, DoNotPassForChunksThatMakeNoMessage) {

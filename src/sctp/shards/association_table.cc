@@ -122,6 +122,8 @@ void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
 }
 
 void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
+  // The peer has finished, so whatever has happened since changes nothing.
+  if (const auto finished = shut_down_.extract(tcb.id)) return Close(tcb, finished.mapped());
   const AssertionsThrow never(false);
   const AssociationId id = tcb.id;
   HITLESS_ASSERT(!tcb.is_up() || !MayHaveDealt(id));
@@ -148,9 +150,19 @@ void AssociationTable::ClosePaced(const Tcb& tcb, const Ending& ending) {
 
 // Thousands time out together when a network fails. Any other ending has come with a packet, which the node has paced.
 void AssociationTable::OnEnding(const Tcb& tcb, const Ending& ending) {
+  if (ending.reason == CloseReason::kShutdown && tcb.held.bytes() > WorkPace::kLongQueue)
+    return CloseAfterDeliveries(tcb, ending);
   if (ending.reason != CloseReason::kPeerUnreachable) return Close(tcb, ending);
   if (common_.paces.ends.due_at() <= common_.now) return ClosePaced(tcb, ending);
   timed_out_.emplace(tcb.id, ending);
+}
+
+// In this state we send nothing that a peer which has finished would abort, and a successor ends the association
+// gracefully too.
+void AssociationTable::CloseAfterDeliveries(const Tcb& tcb, const Ending& ending) {
+  if (tcb.state != State::kShutdownAckSent) context().recorder.Record(StateChanged{tcb.id, State::kShutdownAckSent});
+  shut_down_.emplace(tcb.id, ending);
+  common_.owed_deliveries.AddAll(tcb);
 }
 
 // A peer that has answered meanwhile keeps its association.
@@ -174,7 +186,8 @@ Instant AssociationTable::DeliverOwed() {
     const Tcb* const tcb = common_.store.table().Find(owed.id);
     if (!tcb) continue;
     const size_t held = common_.store.held_bytes();
-    ShardFor(owed.id).Deliver(*tcb, owed);
+    const auto finished = shut_down_.extract(owed.id);
+    finished ? Close(*tcb, finished.mapped()) : ShardFor(owed.id).Deliver(*tcb, owed);
     pace.Charge(common_.now, held - common_.store.held_bytes(), 0);
   }
   return common_.now;  // The user has been flushed already.

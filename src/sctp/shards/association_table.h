@@ -73,6 +73,7 @@ class AssociationTable final : private Shard::Owner {
   void OnEnding(const Tcb& tcb, const Ending& ending) override;
   void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) override;
   void NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault);
+  void CloseAfterDeliveries(const Tcb& tcb, const Ending& ending);
   void Report(const Tcb& tcb, const Ending& ending) const;
   // These three return when to be called again.
   Instant CloseTimedOut();
@@ -88,6 +89,7 @@ class AssociationTable final : private Shard::Owner {
   Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
   std::optional<std::string> last_faulty_peer_;
   absl::btree_map<AssociationId, Ending> timed_out_;  // that wait for the pace
+  absl::btree_map<AssociationId, Ending> shut_down_;  // whose end waits for the messages that are owed
   bool deals_ = false;
   Dealt dealt_;
   DealtPackets packets_;

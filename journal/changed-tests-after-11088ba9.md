@@ -2,11 +2,11 @@
 
 A second reader, a model that wrote none of it, read the changes to existing tests and judges from 11088ba9 to cb50a7e5, and compared them with the manual. It ran nothing. Cases that were only added were not checked.
 
-**One new excuse is wider than the manual allows,** and two rest on rules that the reader did not find in it. They come first.
+**One new excuse was wider than the manual allows, and daf534a1 has narrowed it.** Two rest on rules that the reader did not find in it. They come first.
 
 | what changed | strictness | justified? |
 | --- | --- | --- |
-| `check.cc`, `WasInHandAtALoss`: two processes may keep a message or a notice that the first had in hand at a `Lost` | looser | **Only in part.** The [stated limit](../docs/concepts/failures.md) needs a paused instance, and the loss of every copy that shows the change of owner. The judge asks for neither. So it also passes the known issue in which that copy is only away, and merely counts it (`in_kept_by_two_instances`, `out_listed_again_after_a_loss`). |
+| `check.cc`, `WasInHandAtALoss`: two processes may keep a message or a notice that the first had in hand at a `Lost` | looser | **Only in part.** The [stated limit](../docs/concepts/failures.md) needs a paused instance, and the loss of every copy that shows the change of owner. The judge asked for neither, and so passed the known issue in which that copy is only away. Since daf534a1, which the reader has read too, it is a finding unless the script destroys copies. Runs that were judged from 7eaa1a40 until then merely counted it. |
 | `event_rules.h`: after a `Lost`, a flagged notice of an unknown association may be of another worker's share | looser | Plausible, since an ended lineage has no shares, but not found in the manual. The excuse never expires. |
 | `rig.py`: a pair is whole though a spool of parked sends stays | looser | Only by the changelog. `parked_copy_stays` demands that their process has gone. |
 | `check.cc`: a notice may follow a spool's unreleased one, flagged | looser | Yes. A notice [can come again](../docs/concepts/promises.md) until it is committed. |
@@ -23,5 +23,5 @@ A second reader, a model that wrote none of it, read the changes to existing tes
 | `StarvedWorker.*` | stricter | One turn must empty the backlog, where 50 could. |
 | `SipLinksTest`, `test_sip_proxy.py`, `ResetTest`, `SettingAside`, `LongQueues`, `SpoolReleases`, `PausedOwner`, `OwnerOfASpooledCopy` | as strict, of a changed behaviour | Yes. They pinned a guess, a timer, a repeat or a limit that has gone. |
 | Expected failures that became plain tests. The one of the successor's clock moved to `test_clocks.py`. | stricter | |
-| The mutant `knock-ends-failsafe-mode` names no rule, and others name another suite or rule | looser for the first | Any failure now catches it, so no mutant shows that `PromiseOutlastsAKnock` fires. The model still needs that rule. |
+| The mutant `knock-ends-failsafe-mode` names no rule, and others name another suite or rule | looser for the first | Any failure now catches it, since [it cannot make `PromiseOutlastsAKnock` fire](mutants-settled.md). No mutant shows that this assertion does. |
 | `tests/outside/limits/crowd.cc` visits at most 500,000 timers a second | easier above 10,000 associations | It is a load generator. Its timers are coarser there. |

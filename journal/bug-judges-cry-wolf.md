@@ -35,4 +35,6 @@ The histories of the first four rows fail on the former judge. So the causes tha
 98 storms from seed 92000 ran on 11088ba9, with 2,391 faults and 1.4 million SACKed messages. Neither judge had a finding. 20,580 unaccepted sends were in the exports that the judge now reads.
 32 storms did not settle, since spools of parked notices stayed. In 21 the sender still lived, which is the bug engine-4. One broke off at a race in the rig's own `ls`, which is mended. We stopped ten more unjudged.
 
-The former judge passed the 77 of these that we gave it, and 27 earlier storms from 91000. So these runs show that the stricter rules raise no alarm, and they are too few to show that the 1.5% are gone.
+100 more from 93000 ran on b1233cd7, with 2,380 faults and 1.2 million SACKed messages. The last judge finds nothing in their records. 20 did not settle by the rule of that time, and each had only parked sends of a process that had gone.
+
+The former judge passed the 77 of the first 98 that we gave it, and 27 earlier storms from 91000. So these runs show that the stricter rules raise no alarm, and they are too few to show that the 1.5% are gone.

@@ -37,6 +37,8 @@ This does not show that each `wrong` still compiles without a warning. The other
 
 `plant.py` also asked for targets that do not exist, for `client` and for any single file of a suite. So `make mutants` could not have finished.
 
+Three more were fitted to code that had changed. `aside-shows-what-is-parked` and `dead-peer-ends-every-trial` are still caught. `snapshot-ignores-overtaking` has not been planted since.
+
 ## Open
 
 - `exec-goes-on-without-first-writes-that-found-no-room`. The credit stops a program before any write is left out, so no test that we ran reaches the rule. A small send buffer did not, nor did a process without descriptors. Several threads that see the same last credit may.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include "base/event_log.h"
 #include "host/kernel/config.h"
 #include "host/system/output_relay.h"

@@ -25,7 +25,8 @@ def case(site):
 
     site.single("q", 11)
     site.pair(
-        'group.default.send_buffer = 65536\n[pool.servers]\nbackends = ["192.0.2.11:5000"]\n[[listener]]\nport = 5000\npool = "servers"\n'
+        "group.default.send_buffer = 65536\n"
+        '[pool.servers]\nbackends = ["192.0.2.11:5000"]\n[[listener]]\nport = 5000\npool = "servers"\n'
     )
     server = kit.End("q", react=react)
     server.listen()
@@ -52,7 +53,8 @@ def case(site):
     longest = max([each.at - float(each.payload) for each in echoes] + [time.monotonic() - float(echoes[-1].payload)])
     refusals = [line for each in "ab" for line in open(f"{each}.log") if "pool_commit_refused" in line]
     print(
-        f"The other peer's echoes waited up to {longest:.1f} s. The last was {time.monotonic() - echoes[-1].at:.1f} s ago."
+        f"The other peer's echoes waited up to {longest:.1f} s. "
+        f"The last was {time.monotonic() - echoes[-1].at:.1f} s ago."
     )
     print(len(refusals), "commits were refused.", *refusals[:1])
     print(*[line for line in open("a.log") if "switch" in line.lower()][:2], site.command("status").stdout)

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """usage: finished_notices_stay_listed.py CHECKOUT [--control] [COUNT]
 
-COUNT sends (20,000) are unconfirmed at a blackout, and one machine is late. The application gets all their notices,
-has them accepted, reads the spool, calls Finish and ends. None may be listed as unsent. With --control it stays for 3 s.
+COUNT sends (20,000) are unconfirmed at a blackout, and one machine is late. The application gets all their notices, has
+them accepted, reads the spool, calls Finish and ends. None may be listed as unsent. With --control it stays for 3 s.
 """
 
 import sys

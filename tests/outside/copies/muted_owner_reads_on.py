@@ -1,8 +1,10 @@
 #!/usr/bin/python3
 """usage: muted_owner_reads_on.py CHECKOUT [--control] [worker]
 
-Default timers. For one second, what the owner sends to the primary is lost, while the way back works. The library has
-a backlog, and the peers send 100 messages a second. Only the batch in hand may reach both twins. With --control both directions are cut."""
+Default timers. For one second, what the owner sends to the primary is lost, while the way back works. The library has a
+backlog, and the peers send 100 messages a second. Only the batch in hand may reach both twins. With --control both
+directions are cut.
+"""
 
 import json
 import subprocess

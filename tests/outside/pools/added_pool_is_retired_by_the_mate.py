@@ -2,12 +2,11 @@
 """A second pool is added to both files, and the primary is reloaded. An ASP connects. The primary then crashes before
 the other machine's reload, which follows 10 s later. The ASP must keep its association. --control reloads first.
 """
-import sys
 import time
 from pathlib import Path
 
 from ends import M3UA, code_of, m3ua_data
-from lab import ONE, PEER, activate, main, wait
+from lab import ONE, PEER, activate, main
 
 MORE = f'\n[pool.stps]\nbackends = ["{ONE}:2905"]\n[[listener]]\nport = 2905\ntransport = "ip"\npool = "stps"\n'
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A backend stops reading one leg, while another is so busy that copies move to files within 2 s. The backend dies when
-retain_ms is long past. What it had acknowledged and not read must be listed. The operator does nothing. --control begins
-the load 8 s later. retain_ms is 1 s to save time; --patient leaves it at 60 s.
+retain_ms is long past. What it had acknowledged and not read must be listed. The operator does nothing. --control
+begins the load 8 s later. retain_ms is 1 s to save time; --patient leaves it at 60 s.
 """
 import sys
 import time

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Diameter clients send through a pool, while backends and gateways fail and the operator changes the pool and feeds.
-Each request is answered once or listed, is read without the T flag at most once, and keeps its stream's order.
-SEED and ROUNDS choose the run. Raise LIMIT with them. UPSETS may add both and skip. KIND=m3ua has ASPs and echoing backends.
+Each request is answered once or listed, is read without the T flag at most once, and keeps its stream's order. SEED and
+ROUNDS choose the run. Raise LIMIT with them. UPSETS may add both and skip. KIND=m3ua has ASPs and echoing backends.
 """
 import collections
 import json

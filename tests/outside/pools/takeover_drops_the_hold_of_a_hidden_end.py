@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""A backend is killed while its kernel still has megabytes for a peer that has stopped reading, so its leg does not end.
-That kernel acknowledges and discards what the peer goes on sending. The pair switches over, and the peer catches up 90 s
-later. Each of its messages must then have been read or be listed. The pair has the defaults. --control does not switch.
+"""A backend is killed while its kernel still has megabytes for a peer that has stopped reading, so its leg does not
+end. That kernel acknowledges and discards what the peer goes on sending. The pair switches over, and the peer catches
+up 90 s later. Each of its messages must then have been read or be listed. The pair has the defaults. --control does not
+switch.
 """
 import time
 

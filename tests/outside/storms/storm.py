@@ -3,9 +3,21 @@
                 [auto] [flood] [keys] [giveup] [anywhere] [mixed]
 
 Faults and an operator's commands at random, side by side, with Python applications. `old` wants OLD=."""
-import base64, collections, glob, json, os, random, re, signal, subprocess, sys, threading, time, types
+import base64
+import collections
+import glob
+import json
+import os
+import random
+import re
+import signal
+import sys
+import threading
+import time
+import types
+
 import kit
-from kit import ARGS, HERE, ROOT, need, now, wait
+from kit import ARGS, HERE, ROOT, now, wait
 from peer import Peer
 
 rng, OLD = random.Random(ARGS[0]), os.environ.get("OLD")
@@ -120,7 +132,10 @@ def operate(site):
     while going:
         time.sleep(rng.uniform(0, 0.4))
         node, what = rng.choice(MACHINES), rng.choice(
-            "skip skip skip feed feed spools spools hand-over reload switchover abort maintenance reclaim deaf inject inject".split()
+            (
+                "skip skip skip feed feed spools spools hand-over reload switchover "
+                "abort maintenance reclaim deaf inject inject"
+            ).split()
         )
         if "old" in ARGS:
             node = site.primary(MACHINES) or node
@@ -377,7 +392,7 @@ def audit():
         key=lambda n: n["t"],
     )
     wrong, settled, given, done, names = collections.defaultdict(list), set(), collections.defaultdict(list), {}, {}
-    in_hand, spooled = {}, set()
+    in_hand = {}
     for note in notes:
         kind = note["kind"]
         if kind in ("got", "read"):

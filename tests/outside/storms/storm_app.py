@@ -1,8 +1,11 @@
 """usage: storm_app.py CHECKOUT NAME [worker] [spools]: echoes in commits, and records all in NAME.jsonl."""
-import json, os, sys, time
+import json
+import os
+import sys
+import time
 
 sys.path.insert(0, sys.argv[1] + "/build/lib")
-import hitless
+import hitless  # noqa: E402
 
 record = open(sys.argv[2] + ".jsonl", "a", buffering=1)
 client = hitless.Client(

@@ -11,6 +11,9 @@
 namespace hitless::host::kernel {
 namespace {
 
+constexpr char kAdmitOnlyNewConnections[] = R"(nft 'table inet host { chain input { type filter hook input priority 0;
+    ct state established accept; ct state new sctp dport 2905 accept; meta l4proto sctp drop; }; }')";
+
 class RulesTest : public Site {
  protected:
   // How many ICMP errors the peer gets for a UDP packet that nobody listens for, and one of an unknown protocol.
@@ -136,8 +139,7 @@ TEST_P(RulesTest, StatefulFirewallLetsOutAPacketOfAnUnseenAssociation) {
 // The INIT has reached the mate.
 TEST_P(RulesTest, FirewallThatAdmitsOnlyNewConnectionsPassesAHandshakeThatATrialDivides) {
   const auto kernel = StartServing(ConfigOf(Side::kA));
-  a_.Run(R"(nft 'table inet host { chain input { type filter hook input priority 0;
-            ct state established accept; ct state new sctp dport 2905 accept; meta l4proto sctp drop; }; }')");
+  a_.Run(kAdmitOnlyNewConnections);
   ASSERT_FALSE(CookieEchoArrives(2905, 300ms));
   const FileDescriptor heard = a_.Socket(domain(), SOCK_RAW, IPPROTO_SCTP);
   const Bytes init_ack = PacketOf({2905, kPeersPort, {7}}, {uint32_t{2} << 24 | 20, kPairsTag, 0, 0, 0});
@@ -145,6 +147,14 @@ TEST_P(RulesTest, FirewallThatAdmitsOnlyNewConnectionsPassesAHandshakeThatATrial
   EXPECT_TRUE(StaysSilent(heard)) << "the gateway would get a packet that no peer has sent";
   EXPECT_TRUE(CookieEchoArrives(2905, 3s)) << "The firewall drops the rest of a handshake.";
   EXPECT_FALSE(CookieEchoArrives(2906, 300ms));
+}
+
+// The mate has answered the INIT, and then died: journal/bug-trial-strands-handshakes.md
+// Fails with: drops the rest of a handshake
+TEST_P(RulesTest, KnownBugFirewallThatAdmitsOnlyNewConnectionsPassesAHandshakeThatMeetsATakeover) {
+  const auto kernel = StartServing(ConfigOf(Side::kA));
+  a_.Run(kAdmitOnlyNewConnections);
+  EXPECT_TRUE(CookieEchoArrives(2905, 300ms)) << "The firewall drops the rest of a handshake.";
 }
 
 // A peer that checks its neighbours writes from its link-local address, to which the host always has a route.

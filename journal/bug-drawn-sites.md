@@ -19,4 +19,6 @@ Two dials to one port of a peer now have evidence of their own (`TwoDialsOfOnePe
 
 **What the test leaves out.** A new peer may go untested for 2.5 s, which is the stated age of `some-peers`. Walls are drawn only with adoption, since without it the pair rightly never becomes redundant. A peer that has never had an association stays away during the crash. The rules are there from the start; `verdicts` has faults that begin later.
 
+**Open.** In seed 11372 with `--shards`, one of 2,000, a machine that has just returned is blamed for some peers though nothing is wrong. That site has connection tracking on the gateways, and peers with RFC 9260's timers behind a firewall. It is untraced.
+
 **A lead.** A peer that has both addresses, takes only the standby's, and that the standby's firewall has never let an answer out to, passes for away. It can open an association while the primary has borrowed that address, and then loses it.

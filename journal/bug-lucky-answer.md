@@ -16,6 +16,8 @@ The earlier guess, that the tally starts again after a silence, was half right: 
 | **That, and eight answers for the loss by size too** | Chosen. A repair shows about 0.13 s later than before. |
 
 **One peer of many.** The run first counted any peer's answers, so the sound ones completed it, and a lossy way to one peer was called protected between two blames. Now only the peers that were missed count, and they are probed every 50 ms meanwhile (`WayToOnePeerThatLosesThreeInFour.*`).
+That did not hold on the real programs (limits2-4): 5 to 8 spells of "protected" in a minute. The first test had no adoption. With it the standby loses its address, so it counts as cut off from all, and any peer's answers cleared it. Now they count only if no single peer has been blamed, and the script shows no spell.
+We first guessed at the 150 ms, and allowed 1.2 s once a missed peer has answered. That alone changed nothing there, and stays for peers that are 40 ms away.
 The repair of one peer's way so shows after 0.4 s. To hurry while the blame still stood made the pair rely on that peer's quick probes for too long afterwards. Between two blames the pair is partly protected, with the check untested.
 
 **Another bug that this redrew** (`hitless-sim --class verdicts --seed 93`). A held-down standby's trial ended after 0.7 s though its only peer, which ignores that address, had no association just then. The next came 3.5 s later.

@@ -10,6 +10,8 @@
 
 A trial waits until such peers have stopped coming for 0.2 s, and at most 3 s. Without that, a standby that had just rejoined made its trial for the first few peers, and left the rest for 3.5 s.
 
+A peer that fails a trial needs another, even if it is away for the next. At first its earlier pass still counted when it returned (limits2-3), and a power cut stalled it for 15 s (`MatesAddress.IsTriedAgainFor*`).
+
 | option | why not |
 | --- | --- |
 | A trial for every new peer, at once | An EVPN fabric takes an address that moves so often for a duplicate. |

@@ -31,6 +31,11 @@ constexpr size_t kMostOpenQuestions = 256;
 constexpr int kAnswersToConvict = 20;
 constexpr Duration kTimeToGatherAnswers = 600ms;  // beyond the patience
 
+PeerTable::Way* WayOf(PeerTable& table, const std::pair<uint32_t, IpAddress>& key) {
+  const auto peer = table.peers.find(key.first);
+  return peer != table.peers.end() ? peer->second.WayTo(key.second) : nullptr;
+}
+
 bool TakesBothAddresses(const PeerTable::Peer& peer) { return peer.is_required && !peer.unheard; }
 
 bool AnswersBothMachines(const PeerTable::Peer& peer, const PeerTable::Way& way) {
@@ -164,12 +169,11 @@ void AdoptionCheck::OnAnswer(const sctp::Prober::Answer& answer, bool is_direct)
   if (found == questions_.end() || answer.stateless || answer.asked_at < began_at_) return;
   if (!answer.from_mates_address) return void(++found->second.answers_to_own_address);
   if (state_ == State::kOnTrial && !is_direct) return;
-  const auto peer = table_.peers.find(found->first.first);
-  PeerTable::Way* const way = peer != table_.peers.end() ? peer->second.WayTo(answer.remote) : nullptr;
+  PeerTable::Way* const way = WayOf(table_, found->first);
   if (way != nullptr) way->is_tried_from_mates_address = true;
   if (way != nullptr && state_ == State::kOnTrial) {
     way->has_passed_trial = true;
-    tried_services_.insert(peer->second.service);
+    tried_services_.insert(table_.Find(found->first.first).service);
   }
   was_answered_ = true;
   questions_.erase(found);
@@ -181,6 +185,10 @@ void AdoptionCheck::End(Evidence found) {
   if (state_ == State::kDryRun) {
     if (found == Evidence::kFailed) evidence_ = Evidence::kDoubted;
     return Abandon();
+  }
+  // Whoever has not answered needs another trial, even if it is away for the next.
+  for (const auto& [key, question] : questions_) {
+    if (PeerTable::Way* const way = WayOf(table_, key)) way->has_passed_trial = false;
   }
   const bool has_passed = found == Evidence::kSound && was_answered_;
   const bool was_routine = has_passed && evidence_ == Evidence::kSound;

@@ -23,6 +23,8 @@ constexpr uint32_t kAnswersInTrial = 32;  // at most, for heavy loss: a standby 
 // A port that loses three in four passes so many in a row once in 65,000 times.
 constexpr uint32_t kAnswersAfterCut = 8;
 constexpr Duration kNobodyToProbeAfter = 150ms;  // without an outcome
+// A missed peer that has answered since has a round a second, even if this machine alone knows that it was missed.
+constexpr Duration kMissedPeerIsGoneAfter = 1200ms;
 
 constexpr Duration kRoutinePause = 100ms;
 constexpr Duration kGentlePause = 36ms;
@@ -72,7 +74,7 @@ void LossComparison::NoteCut(Side side, bool by_size) {
 void LossComparison::NoteAnswerOfMissedPeer(Side side) {
   Machine& machine = machines_[Index(side)];
   if (!IsMending(machine)) return;
-  machine.tested_at = watch_.awake();
+  machine.tested_at = machine.missed_peer_answered_at = watch_.awake();
   --machine.owed_answers;
 }
 
@@ -84,7 +86,9 @@ void LossComparison::NoteMiss(Side side) {
 }
 
 bool LossComparison::IsMending(const Machine& machine) const {
-  return machine.owed_answers > 0 && watch_.AwakeSince(machine.tested_at) < kNobodyToProbeAfter && !both_lose();
+  const bool has_answered = watch_.AwakeSince(machine.missed_peer_answered_at) < pair::kEvidenceLasts;
+  const Duration patience = has_answered ? kMissedPeerIsGoneAfter : kNobodyToProbeAfter;
+  return machine.owed_answers > 0 && watch_.AwakeSince(machine.tested_at) < patience && !both_lose();
 }
 
 void LossComparison::Step() {

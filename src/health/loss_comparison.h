@@ -75,6 +75,7 @@ class LossComparison {
     bool is_cut_by_size = false;
     AwakeTime cut_at = kLongAgoAwake;
     AwakeTime tested_at = kLongAgoAwake;  // when it last had an outcome while it owed some
+    AwakeTime missed_peer_answered_at = kLongAgoAwake;
     Loss loss = Loss::kNone;
     double blamed_for = 0;  // the rate
   };

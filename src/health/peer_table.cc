@@ -122,8 +122,10 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   }
 }
 
+// A standby that misses one peer loses its address, and is then cut off from all. The others must not clear it.
 bool PeerTable::WasMissed(const Peer& peer, Side side) const {
-  return watch_.AwakeSince(std::max(peer.blamed_at, cut_off_at_[Index(side)])) < pair::kEvidenceLasts;
+  const auto is_recent = [&](AwakeTime time) { return watch_.AwakeSince(time) < pair::kEvidenceLasts; };
+  return is_recent(is_recent(peer_blamed_at_) ? peer.blamed_at : cut_off_at_[Index(side)]);
 }
 
 void PeerTable::NoteWall(Peer& peer) {
@@ -270,7 +272,7 @@ void PeerTable::Judge(Peer& peer, Row& row, bool is_required) {
   if (now < peer.blamed_at + pair::kEvidenceLasts && std::ranges::any_of(kSides, is_mending)) hurry(kPauseInDispute);
   if (now < peer.relied_on_until) hurry(kPauseIfReliedOn);
   if (is_settled) hurry(kPauseOnceBlamed);
-  if (is_settled) peer.blamed_at = now;
+  if (is_settled) peer_blamed_at_ = peer.blamed_at = now;
 }
 
 void PeerTable::FollowBlame(const Peer& peer, Way& way) {

@@ -206,6 +206,7 @@ class PeerTable {
   std::array<uint32_t, 2> rounds_missed_{};                            // ever, of peers that answered the other machine
   std::array<AwakeTime, 2> cut_off_at_{kLongAgoAwake, kLongAgoAwake};  // by Side: when it was last blamed for all peers
   std::array<AwakeTime, 2> mended_at_{kLongAgoAwake, kLongAgoAwake};  // when a way that it was blamed for last answered
+  AwakeTime peer_blamed_at_ = kLongAgoAwake;                          // the latest of any
   AwakeTime paired_at_ = kLongAgoAwake;
 };
 

@@ -120,6 +120,24 @@ TEST_P(MatesAddress, WayInFromAPeerThatComesAfterTheTrialIsTestedBeforeThePairIs
   ExpectFailure();
 }
 
+TEST_P(MatesAddress, IsTriedAgainForAPeerThatHasFailedAndWasAwayForTheNextTrial) {
+  AddPeers(2);
+  site_.Run(5s);
+  site_.is_answered = [this](const Probe& probe) {
+    return probe.peer != 0 || probe.address == GetParam() ||
+           site_.pair.announced_by[Index(probe.address)] != GetParam();
+  };
+  site_.pair.AskForTrials(GetParam());
+  site_.Run(2s);
+  ExpectFailure();
+  const auto behind_the_rule = site_.is_answered;
+  site_.is_answered = [](const Probe& probe) { return probe.peer != 0; };
+  ASSERT_TRUE(Says("protected", 10s));
+  site_.is_answered = behind_the_rule;
+  site_.Run(1500ms);
+  EXPECT_FALSE(Says("protected", 5s));
+}
+
 TEST_P(MatesAddress, IsTriedOnceForACrowdOfNewPeers) {
   for (int peer = 0; peer < 12; ++peer) {
     AddPeers(1);

@@ -62,14 +62,19 @@ TEST_F(PortThatLosesThreeInFour, StaysBlamedForLossOnceThatIsNamed) {
   });
 }
 
-TEST(WayToOnePeerThatLosesThreeInFour, IsNotCalledSoundForOneLuckyAnswer) {
-  ProbedPair site(8);
+class WayToOnePeerThatLosesThreeInFour : public testing::TestWithParam<std::pair<int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(RoundTripInMsAndAdoption, WayToOnePeerThatLosesThreeInFour,
+                         testing::Values(std::pair(0, false), std::pair(40, false), std::pair(0, true)));
+
+TEST_P(WayToOnePeerThatLosesThreeInFour, IsNotCalledSoundForOneLuckyAnswer) {
+  ProbedPair site(8, /*adoption=*/GetParam().second);
+  site.round_trip.fill(GetParam().first * 1ms);
   std::mt19937 dice;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is to be the same
   const auto is_protected = [&] { return site.verdict().is_redundant(); };
   for (int onset = 0; onset < 10; ++onset) {
     site.is_answered = [&](const auto& probe) { return probe.from == Side::kA || probe.peer != 0 || dice() % 4 == 0; };
     ASSERT_TRUE(site.Ever(std::not_fn(is_protected), 60s));
-    ASSERT_FALSE(site.Ever(is_protected, 2s)) << "The pair is called protected again.";
+    ASSERT_FALSE(site.Ever(is_protected, GetParam().second ? 10s : 2s)) << "The pair is called protected again.";
     site.is_answered = [](const auto&) { return true; };
     site.Run(30s);
   }

@@ -39,6 +39,8 @@ add_test(NAME sim.keeps_its_word_on_any_site COMMAND hitless-sim --class sites -
 foreach(seed 728 905 1876 2620 4233)  # see journal/bug-drawn-sites.md
   add_test(NAME sim.keeps_its_word_on_site_${seed} COMMAND hitless-sim --class sites --seed ${seed})
 endforeach()
+add_test(NAME sim.known_bug_returned_machine_is_blamed COMMAND hitless-sim --class sites --shards --seed 11372
+         --known-bug "a sound pair says that the standby does not reach some peers")
 add_test(NAME sim.bears_late_packets_of_a_former_primary COMMAND hitless-sim --stall late-packets --seeds 20 --reach
          "late: a packet of the former primary")
 add_test(NAME sim.lets_nothing_hide_a_fault_from_the_verdict COMMAND hitless-sim --class guards --seeds 60 --reach

@@ -23,5 +23,5 @@ A second reader, a model that wrote none of it, read the changes to existing tes
 | `StarvedWorker.*` | stricter | One turn must empty the backlog, where 50 could. |
 | `SipLinksTest`, `test_sip_proxy.py`, `ResetTest`, `SettingAside`, `LongQueues`, `SpoolReleases`, `PausedOwner`, `OwnerOfASpooledCopy` | as strict, of a changed behaviour | Yes. They pinned a guess, a timer, a repeat or a limit that has gone. |
 | Expected failures that became plain tests. The one of the successor's clock moved to `test_clocks.py`. | stricter | |
-| The mutant `knock-ends-failsafe-mode` names no rule, and others name another suite or rule | looser for the first | Any failure now catches it, since [it cannot make `PromiseOutlastsAKnock` fire](mutants-settled.md). No mutant shows that this assertion does. |
+| The mutant `knock-ends-failsafe-mode` names no rule, and others name another suite or rule | looser for the first | Any failure now catches it, since [it cannot make `PromiseOutlastsAKnock` fire](mutants-settled.md). A new mutant does. |
 | `tests/outside/limits/crowd.cc` visits at most 500,000 timers a second | easier above 10,000 associations | It is a load generator. Its timers are coarser there. |

@@ -31,8 +31,8 @@ This does not show that each `wrong` still compiles without a warning. The other
 | `old-pass-counts-for-ever` | It names `health`, where its test had moved. |
 | `wal-stops-when-gating-begins` | It matters only without `wal.always`, so it names `pair_in_memory`. |
 | `spool-is-discarded-for-a-partial-copy` | 400 seeds of `spares` missed it. 3 of the 250 with varied settings caught it, so it names those. Other seeds may miss it again. |
-| `deposed-node-discards-its-copy` | An earlier assertion, `WalOutlastsKeptCopies`, fires first. |
-| `knock-ends-failsafe-mode` | A case of `pair` fails, but its assertion cannot fire: the promise also covers the next sequence number, which hides one knock. So it names none. |
+| `deposed-node-discards-its-copy` | An earlier assertion, `WalOutlastsKeptCopies`, fires first. `deposed-node-puts-its-copy-by` makes the later one fire. |
+| `knock-ends-failsafe-mode` | A case of `pair` fails, but its assertion cannot fire: the promise also covers the next sequence number, which hides one knock. So it names none. `knock-voids-the-standbys-promise` makes it fire. |
 | `stopping-primary-leaves-without-its-wal` | A later rule made it harmless. It is aimed anew, and five cases of `node` catch it. It no longer names the simulator, on which the new one was not tried. |
 
 `plant.py` also asked for targets that do not exist, for `client` and for any single file of a suite. So `make mutants` could not have finished.

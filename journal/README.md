@@ -61,6 +61,8 @@ Read these first. The lists below have the other entries, and mark those that a 
 - [open-bugs-of-spools-and-libraries](open-bugs-of-spools-and-libraries.md): What is still open in spools and libraries.
 - [mutants-settled](mutants-settled.md): The planted bugs that had never been settled.
 - [outside-tests-of-3.1.0](outside-tests-of-3.1.0.md): The outside tests of 3.1.0.
+- [tests-made-strict-again](tests-made-strict-again.md): The tests that were made strict again, and the old leads.
+- [what-the-fixes-of-3.1.0-cost](what-the-fixes-of-3.1.0-cost.md): What the fixes of 3.1.0 cost in speed.
 
 ## The designs of 3.0.0
 
@@ -800,6 +802,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [stuttering-machine](bug-stuttering-machine.md): A machine that was paused again and again kept its role.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [successor-waits-behind-its-stand-in](bug-successor-waits-behind-its-stand-in.md): A successor's first output waits behind all that its stand-in has queued.
+- [survivor-forgets-what-no-disk-has](bug-survivor-forgets-what-no-disk-has.md): In an overload of the disks, one fault made traffic wait for a whole snapshot.
 - [survivor-listens-elsewhere](bug-survivor-listens-elsewhere.md): The pair counted on a survivor that would not listen where the peers send.
 - [survivor-without-a-disk](bug-survivor-without-a-disk.md): "Protected" though the survivor could not write a WAL.
 - [switchover-drops-what-waits](bug-switchover-drops-what-waits.md): A switchover dropped the packets that the primary had read and not processed.

@@ -13,10 +13,10 @@ The open bugs are in [the known issues](../docs/known-issues.md), and the tester
 ## Leads from the work on the peak
 
 **Associations that ended, untraced.** Five ended at 600,000 messages/s in a run from which the host stole 121 s. With 20,000 associations on half a core, [202 ended in one run](sends-wait-for-sacks.md#crowds-on-slow-cores), against 5 and 0 before.
-`multihomed --seed 4902` with 40 churners, a dead path and a switchover stalled for 10.1 s.
+`multihomed --seed 4902` with 40 churners, a dead path and a switchover stalled for 10.1 s, probably by [a cause that is mended](bug-slow-handshake-spoils-round-trips.md).
 
-**By reading.** While our answers are late, a duplicate does not put the standby's port in doubt, so routine SACKs can go on leaving by a dead one. A switchover between rounds drops the packets that the shards have left to the loop.
-A standby of 18691029 does not know the fact `Finished`, so only 3.0.0 and this version may be mixed. A standby applies all that has reached it in one turn.
+**By reading.** While our answers are late, a duplicate does not put the standby's port in doubt, so routine SACKs can go on leaving by a dead one.
+A standby of 18691029 does not know the fact `Finished`, so only 3.0.0 and this version may be mixed.
 
 **Not run on this code.** limits-3 at twice its size, limits-4, limits-5, and the full-size case with fragments, closes, restarts or vanishing peers.
 
@@ -25,16 +25,16 @@ A repeat could go without a SACK while one is on its way. The link's bare acknow
 
 ## Leads
 
-**The simulator.** `surges` seed 2217 stalled for over 3 s at 9f21fb2f, and has been redrawn since. It is untraced.
+**The simulator.** `surges` seed 2217 stalled for over 3 s at 9f21fb2f, and has been redrawn since. It is untraced. The default mix first catches the planted `promotion-without-swap` at seed 793, where it did at seed 3. That may be chance: the class `splits` catches it at seed 14.
 
 **The proxy.** Takeovers begin a check's count anew, so a dead backend is found late. A ring that overflows into files is kept whole at a loss. A Setup is not handed to a joined association when its opener ends.
 
-**Successions.** In a roll, a Reset that is stored before it is sent is lost to a successor of 3.0.0. The acknowledgement of a crossing partial Reset lacks its list. An association that is being shut down no longer counts in its node's barrier. A core's update counts as told even if the node rejects it.
+**Successions.** In a roll, a Reset that is stored before it is sent is lost to a successor of 3.0.0. The acknowledgement of a crossing partial Reset lacks its list. A core's update counts as told even if the node rejects it.
 
-**`hitless exec`.** NGAP sends about UEs are set aside as `unsent`, and `feed --all` sends them on the node's new association, where their identifiers may be other UEs'. Kamailio's `answer` is false with `acc` in a database, or `usrloc` with `db_mode=2`. osmo-stp could keep `rest` if rests were held back while an AS is pending. A lineage's end forgets which twins are paused, so `feed` no longer refuses.
+**`hitless exec`.** Kamailio's `answer` is false with `acc` in a database, or `usrloc` with `db_mode=2`. osmo-stp could keep `rest` if rests were held back while an AS is pending. A lineage's end forgets which twins are paused, so `feed` no longer refuses.
 
 **Spools and disks.** A restored record's roll is still discarded. `spool remove` of a renamed `.damaged` file is never seen by a gateway without spools. The sweep of unreadable sectors left out the file system's metadata, retained reads and cursors.
 
 **The limits.** At 144 MB/s on disks of 200 MB/s and 1 GiB, the primary's WAL begins anew every few seconds. Once, on a host with a load near 100, a machine with 25 GB of WAL had not started after 50 s.
 
-**The verdict.** A half-upgraded pair with a floating and a multihomed listener once stayed partly protected for 7 s. Trials after a fault share no budget of moves. Light loss on a floating address's port is unseen. Two dials that differ only in their local port share their evidence.
+**The verdict.** A half-upgraded pair with a floating and a multihomed listener once stayed partly protected for 7 s. Trials after a fault share no budget of moves. Light loss on a floating address's port is unseen.

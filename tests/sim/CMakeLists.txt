@@ -41,6 +41,10 @@ foreach(seed 728 905 1876 2620 4233)  # see journal/bug-drawn-sites.md
 endforeach()
 add_test(NAME sim.known_bug_returned_machine_is_blamed COMMAND hitless-sim --class sites --shards --seed 11372
          --known-bug "a sound pair says that the standby does not reach some peers")
+add_test(NAME sim.known_bug_early_crash_behind_a_rule COMMAND hitless-sim --class sites --seed 6300011732 --seeds 1
+         --known-bug "stalled for")
+add_test(NAME sim.known_bug_crash_after_a_switchover_in_a_storm COMMAND hitless-sim --class storms --shards
+         --seed 6300004760 --seeds 1 --known-bug "stalled for")
 add_test(NAME sim.bears_late_packets_of_a_former_primary COMMAND hitless-sim --stall late-packets --seeds 20 --reach
          "late: a packet of the former primary")
 add_test(NAME sim.lets_nothing_hide_a_fault_from_the_verdict COMMAND hitless-sim --class guards --seeds 60 --reach
@@ -171,5 +175,5 @@ add_test(NAME sim.sees_a_fault_behind_another_half_open_association COMMAND hitl
 
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
-  add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)
+  add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000 --jobs 4)
 endforeach()

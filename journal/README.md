@@ -274,12 +274,13 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalls the peers.
+- [deposition-is-not-heard-in-time](bug-deposition-is-not-heard-in-time.md): A deposed owner begins more batches before it hears of that.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
-- [exec-credit-is-granted-twice](bug-exec-credit-is-granted-twice.md): A program that outran its sidecar exceeded the reserve, and its death aborted a slow peer.
 - [exec-erlang-never-rests](bug-exec-erlang-never-rests.md): An Erlang program never rests.
 - [exec-full-peer-stops-receipts](bug-exec-full-peer-stops-receipts.md): One peer that does not read stops all receipts of `rest`.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
-- [usrsctp-stays-in-fast-recovery](bug-usrsctp-stays-in-fast-recovery.md): A busy usrsctp peer's congestion window stops growing.
+- [filling-wal-passes-for-damage](bug-filling-wal-passes-for-damage.md): Without `wal.always`, a WAL that was filling passes for damage.
+- [forced-drain-waits-for-a-hung-close](bug-forced-drain-waits-for-a-hung-close.md): A forced drain waits for ever for a leg that is closing at a hung backend.
 
 ### Partly mended
 
@@ -290,20 +291,21 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [blame-outlasts-the-repair](bug-blame-outlasts-the-repair.md): A mended port stayed blamed for one more hold-down.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [commands-that-a-disk-missed](bug-commands-that-a-disk-missed.md): A machine whose disk had missed a block, or was new, went on without the command.
-- [committed-again-after-two-filling-wals](bug-committed-again-after-two-filling-wals.md): Committed messages came again after two filling WALs.
 - [damage-told-in-vain](bug-damage-told-in-vain.md): A spool said `damaged` though nothing was lost.
 - [dead-programs-kernel-acknowledges](bug-dead-programs-kernel-acknowledges.md): A killed program's kernel went on acknowledging, and those copies expired.
+- [exec-clocks-of-twins](bug-exec-clocks-of-twins.md): A successor judged the age of open requests by another machine's clock.
 - [exec-done-messages-are-set-aside](bug-exec-done-messages-are-set-aside.md): `hitless exec` set aside messages that were done.
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
+- [exec-file-of-two-pairs](bug-exec-file-of-two-pairs.md): One pair's set-aside messages were passed to another.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
-- [exec-sip-link-numbers](bug-exec-sip-link-numbers.md): Kamailio gave one client's responses to another.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside. **Replaced** by [exec-receipts](exec-receipts.md).
 - [exec-stp-false-contract](bug-exec-stp-false-contract.md): The packaged osmo-stp lost its queue at a planned restart.
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
+- [feed-gives-a-ue-anothers-message](bug-feed-gives-a-ue-anothers-message.md): `feed` gave a message about a UE to a later association.
 - [feed-on-another-link](bug-feed-on-another-link.md): `mailbox feed` delivered on another link.
 - [firewall-keeps-a-brief-associations-tag](bug-firewall-keeps-a-brief-associations-tag.md): A firewall kept the tag of a brief association, and its successor had only one path.
 - [forgotten-send-takes-a-tsn](bug-forgotten-send-takes-a-tsn.md): A send that an old WAL forgot took a new send's TSN.
@@ -314,11 +316,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [inherited-backlog-is-not-timed](bug-inherited-backlog-is-not-timed.md): Each loss in an inherited backlog cost a whole timeout.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
 - [killed-backend-keeps-its-legs](bug-killed-backend-keeps-its-legs.md): A killed backend kept its peers for as long as its kernel kept their legs.
-- [last-copies-die-with-the-process](bug-last-copies-die-with-the-process.md): What a library held back for the seal died with its process.
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-radio-node-taken-for-deaf](bug-late-radio-node-taken-for-deaf.md): A radio node that was 3 s late had its void messages delivered.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [later-copy-follows-a-stale-primary](bug-later-copy-follows-a-stale-primary.md): A node gave up its later copy, and followed a stale primary.
+- [later-wal-is-called-corrupt](bug-later-wal-is-called-corrupt.md): A release that is gone back to calls the WAL corrupt.
 - [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
@@ -342,7 +344,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
 - [registration-is-swallowed](bug-registration-is-swallowed.md): An ASP's successor was given the answer to another registration.
 - [reload-splits-the-pair](bug-reload-splits-the-pair.md): A reload split the pair while the mate could not be asked.
-- [removal-promises-the-other-copy](bug-removal-promises-the-other-copy.md): `spool remove` said that the other machine's copy stays, and it did not.
 - [renumbering-splits-the-segment](bug-renumbering-splits-the-segment.md): While the service addresses were changed, the machines missed each other.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
@@ -354,7 +355,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [slow-core-stays-behind](bug-slow-core-stays-behind.md): One overloaded core stays behind the peers' timers.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [spare-deaf-after-an-older-arbiter](bug-spare-deaf-after-an-older-arbiter.md): A spare ignored every offer once the arbiter had gone back in time.
-- [stale-copy-is-sealed-without-the-spares](bug-stale-copy-is-sealed-without-the-spares.md): After a restore of etcd, a stale copy was sealed without the spares.
 - [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.
 - [steering-hook-is-trusted](bug-steering-hook-is-trusted.md): The pair took a steering hook's work for done.
 - [steering-keeps-a-back-off](bug-steering-keeps-a-back-off.md): Steering kept a peer's timeout doubled, up to 16 s.
@@ -415,6 +415,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [commands-answer-too-soon](bug-commands-answer-too-soon.md): `drain` refused, and `fleet reload` succeeded, a moment too soon.
 - [commands-destroy-a-spool](bug-commands-destroy-a-spool.md): Two commands could destroy the last copy of a spool.
+- [committed-again-after-two-filling-wals](bug-committed-again-after-two-filling-wals.md): Committed messages came again after two filling WALs.
 - [connect-behind-aborts](bug-connect-behind-aborts.md): A Connect was refused for room that earlier aborts had freed.
 - [connect-is-never-answered](bug-connect-is-never-answered.md): An order that was open at `Lost` had no answer.
 - [cookie-of-an-ended-lineage](bug-cookie-of-an-ended-lineage.md): usrsctp repeated the cookie of an ended lineage for minutes.
@@ -427,7 +428,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [data-goes-by-a-mate-that-misses-its-peer](bug-data-goes-by-a-mate-that-misses-its-peer.md): DATA went by a mate that missed its peer, and the association ended.
 - [dead-workers-keep-successors-out](bug-dead-workers-keep-successors-out.md): The connections of a vanished machine kept its successor's out.
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
-- [deposition-is-not-heard-in-time](bug-deposition-is-not-heard-in-time.md): A deposed owner begins more batches before it hears of that.
 - [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
 - [diameter-identity-and-state](bug-diameter-identity-and-state.md): Another Diameter identity went unnoticed, and the Origin-State-Id told the wrong thing.
 - [directive-lost-at-an-admission](bug-directive-lost-at-an-admission.md): A directive that was called safe was lost at an admission.
@@ -459,9 +459,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-backlog-uses-up-the-claim](bug-exec-backlog-uses-up-the-claim.md): Under `hitless exec`, a large backlog had every association aborted.
 - [exec-calls-that-pass-by](bug-exec-calls-that-pass-by.md): Under `hitless exec`, a child with a clean environment read our header before each message.
 - [exec-cancelled-invite](bug-exec-cancelled-invite.md): A successor was given an INVITE that had been cancelled.
-- [exec-clocks-of-twins](bug-exec-clocks-of-twins.md): A successor judged the age of open requests by another machine's clock.
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
+- [exec-credit-is-granted-twice](bug-exec-credit-is-granted-twice.md): A program that outran its sidecar exceeded the reserve, and its death aborted a slow peer.
 - [exec-daemon-outlived](bug-exec-daemon-outlived.md): `hitless exec` missed a daemon's failure.
 - [exec-dead-helper](bug-exec-dead-helper.md): The death of a worker that never used a socket went unnoticed.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
@@ -482,7 +482,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-fed-send-vanishes](bug-exec-fed-send-vanishes.md): A send that was fed back vanished under `hitless exec`.
 - [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
-- [exec-file-of-two-pairs](bug-exec-file-of-two-pairs.md): One pair's set-aside messages were passed to another.
 - [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
 - [exec-go-readers](bug-exec-go-readers.md): Under `rest`, a Go program with several readers lost the messages in hand.
 - [exec-held-request](bug-exec-held-request.md): A held request was set aside though it could be given again.
@@ -522,6 +521,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-retained-reads-are-evicted](bug-exec-retained-reads-are-evicted.md): Retained reads were evicted at the bound.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
+- [exec-sip-link-numbers](bug-exec-sip-link-numbers.md): Kamailio gave one client's responses to another.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.
 - [exec-small-send-buffer](bug-exec-small-send-buffer.md): With a small `send_buffer`, a program's death aborted a slow peer.
 - [exec-splice-escapes-the-fence](bug-exec-splice-escapes-the-fence.md): A blocking `splice` carried out work that was then undone.
@@ -551,13 +551,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [fed-message-is-voided](bug-fed-message-is-voided.md): `feed` succeeded, and a Reset voided the message.
 - [fed-send-never-leaves](bug-fed-send-never-leaves.md): Unsent messages that were fed back never reached the peer.
 - [fed-sends-share-one-name](bug-fed-sends-share-one-name.md): Sends that were fed to a pool's backend shared one name.
-- [feed-gives-a-ue-anothers-message](bug-feed-gives-a-ue-anothers-message.md): `feed` gave a message about a UE to a later association.
 - [feed-reaches-another-peer](bug-feed-reaches-another-peer.md): `feed` gave one peer's messages to another, through a pool's source port.
 - [feed-reverses-an-import](bug-feed-reverses-an-import.md): `feed` delivered imported copies behind later messages of their stream.
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
 - [fence-refused-by-newer-kernels](bug-fence-refused-by-newer-kernels.md): The fence did not load on Linux 7.
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
-- [filling-wal-passes-for-damage](bug-filling-wal-passes-for-damage.md): Without `wal.always`, a WAL that was filling passes for damage.
 - [finish-before-the-news](bug-finish-before-the-news.md): `Finish` said yes for commits that no gateway had.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
 - [finish-is-forgotten](bug-finish-is-forgotten.md): A rolling restart takes back the 60 s after `Finish`.
@@ -608,12 +606,12 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [key-change-deposes](bug-key-change-deposes.md): A change of key gave the mailbox to the twin.
 - [knock-hides-a-takeover](bug-knock-hides-a-takeover.md): A knock in an older arbiter kept the pair apart for good.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
+- [last-copies-die-with-the-process](bug-last-copies-die-with-the-process.md): What a library held back for the seal died with its process.
 - [last-packet-of-a-former-primary](bug-last-packet-of-a-former-primary.md): A former primary's last packet.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-notice-is-discarded](bug-late-notice-is-discarded.md): A program that discards its work at `Deposed` lost failure notices.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
 - [later-copy-is-deleted-unread](bug-later-copy-is-deleted-unread.md): The only copy of a SACKed message was deleted as no longer needed.
-- [later-wal-is-called-corrupt](bug-later-wal-is-called-corrupt.md): A release that is gone back to calls the WAL corrupt.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
 - [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
 - [lists-drawn-at-random](bug-lists-drawn-at-random.md): Among 1,000 peers, half of them just dead, a peer that only the standby missed could go unreported for 5 s.
@@ -702,6 +700,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
 - [removal-becomes-damage](bug-removal-becomes-damage.md): A removed spool came back as damage.
 - [removal-is-never-vouched-for](bug-removal-is-never-vouched-for.md): One failed removal kept every later one from being confirmed.
+- [removal-promises-the-other-copy](bug-removal-promises-the-other-copy.md): `spool remove` said that the other machine's copy stays, and it did not.
 - [removed-application-keeps-its-port](bug-removed-application-keeps-its-port.md): A removed application kept its port, and a removed pool its mailbox.
 - [removed-file-is-left-unnoticed](bug-removed-file-is-left-unnoticed.md): The WAL leaves a removed file without noticing.
 - [removed-pool-is-not-wound-up](bug-removed-pool-is-not-wound-up.md): A removed pool kept its peers, or its table.
@@ -782,6 +781,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spools-exported-newest-first](bug-spools-exported-newest-first.md): The spools of a damaged WAL were exported newest first, and with no sign of the loss.
 - [stale-associations-hold-a-radio-node](bug-stale-associations-hold-a-radio-node.md): A radio node that had failed over was held up by its former associations.
 - [stale-copy-is-exported](bug-stale-copy-is-exported.md): `spool export` gave committed messages.
+- [stale-copy-is-sealed-without-the-spares](bug-stale-copy-is-sealed-without-the-spares.md): After a restore of etcd, a stale copy was sealed without the spares.
 - [stale-spool-behind-a-lost-disk](bug-stale-spool-behind-a-lost-disk.md): After a restore of the arbiter, a stale spool was offered if a spare had lost its disk too.
 - [stale-spool-revives-entries](bug-stale-spool-revives-entries.md): A stale copy brought deleted entries back.
 - [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
@@ -830,6 +830,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [update-lost-to-an-error-indication](bug-update-lost-to-an-error-indication.md): An unrelated Error Indication made a Configuration Update vanish.
 - [update-replaces-the-whole-identity](bug-update-replaces-the-whole-identity.md): After a Configuration Update, an identical core counted as another.
 - [upkeep-dropped-unlisted](bug-upkeep-dropped-unlisted.md): Resets, DUNAs and other management messages were dropped, unlisted.
+- [usrsctp-stays-in-fast-recovery](bug-usrsctp-stays-in-fast-recovery.md): A busy usrsctp peer's congestion window stops growing.
 - [verdict-flickers](bug-verdict-flickers.md): The verdict went back and forth as a port or a network returned.
 - [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
 - [verdicts-that-lag](bug-verdicts-that-lag.md): A sound pair said "unprotected", and two verdicts came late.

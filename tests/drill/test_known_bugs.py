@@ -109,6 +109,7 @@ def test_deaf_standby_takes_no_role_just_after_the_only_handshake(seed):
 
 
 OUTSIDE_SCRIPTS = [
+    known("forced-drain-waits-for-a-hung-close", "forced_drain_waits_for_a_hung_close", shows="THE BUG SHOWS"),
     known("deposition-is-not-heard-in-time", "muted_owner_reads_on", shows="THE BUG SHOWS", by_chance=True),
     known("deposition-is-not-heard-in-time", "paused_owner_is_handed_over", shows="THE BUG SHOWS", by_chance=True),
     known("exec-stp-false-contract", "stp_sets_forwarded_data_aside", shows="THE BUG SHOWS"),

@@ -281,6 +281,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [filling-wal-passes-for-damage](bug-filling-wal-passes-for-damage.md): Without `wal.always`, a WAL that was filling passes for damage.
 - [forced-drain-waits-for-a-hung-close](bug-forced-drain-waits-for-a-hung-close.md): A forced drain waits for ever for a leg that is closing at a hung backend.
+- [orderly-stop-lists-sends-twice](bug-orderly-stop-lists-sends-twice.md): An orderly stop of `hitless exec` lists each held send twice.
 
 ### Partly mended
 

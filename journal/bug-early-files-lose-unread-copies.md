@@ -16,4 +16,4 @@ Found by the outside test of the connectors in 3.1.0: connect-14.
 
 **Test.** `Retaining.AProxysBlockGoesToNoFileBefore*`, and `early_files_lose_unread_copies.py`.
 
-**Cost.** Up to four seconds of a pool's traffic in memory beyond that room. It counts against `receive_memory`.
+**Cost.** Up to four seconds of a pool's traffic in memory beyond that room. It counts against `receive_memory`, so a pool carries at most that much in four seconds: with 32 MiB, 7 MB/s where it carried 11.

@@ -1,6 +1,6 @@
 # A forced drain waits for ever for a leg that is closing at a hung backend
 
-Found by the outside test of the last fixes in 3.1.0: last-3. Status: open.
+Found by the outside test of the last fixes in 3.1.0: last-5. Status: open.
 
 **How it shows.** A backend hangs while its SCTP answers. A peer closes gracefully, with messages still queued for that backend. `drain --force` then does not end, and those messages are neither delivered nor listed, until the backend reads or dies, or the peer dials again.
 

@@ -21,3 +21,5 @@ A sweep for every batch made 200,000 notices take 3.9 s, so one that follows a m
 A library whose connection has timed out cannot be told from a dead one, so its items are then listed.
 
 **Tests.** `Spools.EveryHeldNoticeOutlastsTheApplicationHoweverManyThereAre`, and those of `SettingAside` with `Park` in their names.
+
+**Python's `finish()`** gave that wait no time, so up to 155,265 of 200,000 committed notices stayed listed. The outside test of the last fixes found it. It now waits for up to 5 s, since no signal can interrupt that call. Only the slow test `python_finish_leaves_notices_listed.py` shows it.

@@ -11,8 +11,9 @@ Each find has its `bug-*.md`, and the scripts are in `tests/outside/`. This file
 | the connectors' fixes (`succession`) | 6158f817 and later | 4, of which 1 lost messages | three |
 | the libraries' fixes (`copies`) | 7f17aaa0, df6ae19a | 7, of which 2 lost sends | two |
 | the engine's and the verdict's fixes (`limits2`) | up to cb50a7e5 | 4 | one, and a new way to an old bug |
+| the second fixes of the libraries, `hitless exec` and the proxy (`last`) | c67ee864 | 7, of which 2 lost sends | one |
 
-So six of the fifteen finds in the fixes were the fixes' own.
+So seven of the 22 finds in the fixes were the fixes' own. The fixes of the last two tests' finds have had no tester.
 
 ## The record at 11088ba9
 

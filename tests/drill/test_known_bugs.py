@@ -109,6 +109,7 @@ def test_deaf_standby_takes_no_role_just_after_the_only_handshake(seed):
 
 
 OUTSIDE_SCRIPTS = [
+    known("orderly-stop-lists-sends-twice", "exec_lists_late_notices_twice", shows="THE BUG SHOWS"),
     known("forced-drain-waits-for-a-hung-close", "forced_drain_waits_for_a_hung_close", shows="THE BUG SHOWS"),
     known("deposition-is-not-heard-in-time", "muted_owner_reads_on", shows="THE BUG SHOWS", by_chance=True),
     known("deposition-is-not-heard-in-time", "paused_owner_is_handed_over", shows="THE BUG SHOWS", by_chance=True),
@@ -178,6 +179,7 @@ OUTSIDE_SCRIPTS = [
     mended("pool_hides_open_reads"),
     mended("pool_lists_wrong_address"),
     mended("pool_lists_wrong_address", "--neighbour"),
+    mended("python_finish_leaves_notices_listed"),
     mended("quick_restart"),
     mended("redial_aborts_a_slow_leg"),
     mended("redial_aborts_a_slow_leg", "--drops"),

@@ -94,7 +94,7 @@ void Stack::OnEvent(client::Event event) {
       Overloaded{[&](const client::Message& message) { queue(message.association); },
                  [&](const client::SendFailed& failed) {
                    // Those that follow Deposed are of associations which the program has lost whole.
-                   if (!SetAsideIfLate(failed) && is_owner()) queue(failed.message.association);
+                   if (!SetAsideIfLate(failed, event.maybe_seen) && is_owner()) queue(failed.message.association);
                  },
                  [&](const client::PathChanged& path) { queue(path.association); },
                  [&](const client::Down& down) { queue(down.association); },
@@ -119,9 +119,10 @@ void Stack::OnEvent(client::Event event) {
 
 // The failures of a lost lineage may come long after its ends, when the program knows those associations no more. Any
 // commit consumes such a notice, so it cannot wait to be read.
-bool Stack::SetAsideIfLate(const client::SendFailed& failed) {
+// A twin that waits gets no Lost. It knows them by `maybe_seen`, which the unaccepted sends behind a Deposed lack.
+bool Stack::SetAsideIfLate(const client::SendFailed& failed, bool maybe_seen) {
   const AssociationTable::Former* const former = context_.associations.FindFormer(failed.message.association);
-  if (!former || !former->lost) return false;
+  if (!former || !(former->lost || (maybe_seen && !is_owner()))) return false;
   ++context_.counters.sends_failed;
   Association absent;
   absent.up = former->up;

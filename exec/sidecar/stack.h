@@ -40,7 +40,7 @@ class Stack {
   void OnEvent(client::Event event);
   Instant PaceGateway();
   void Tick();
-  bool SetAsideIfLate(const client::SendFailed& failed);
+  bool SetAsideIfLate(const client::SendFailed& failed, bool maybe_seen);
   void CompareClocks();
   void ComplainOfNoRest();
   void CloseDropped();

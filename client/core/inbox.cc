@@ -251,6 +251,8 @@ Event Inbox::TakeInDoubt() {
   if (owner_ && commits_by_itself_) {
     event.sequence = ++highest_sequence_;
     late_.OnTaken(lineage, event);
+  } else if (owner_) {
+    late_.OnTakenWithAutoCommit(lineage, event);
   }
   return event;
 }

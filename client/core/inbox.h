@@ -106,6 +106,7 @@ class Inbox {
   bool HasOwnWaitingOf(const Lineage& lineage) const;
   std::vector<mailbox::SpoolDigest> SendsReturnedOf(const Lineage& lineage) const;
   LateNotices& late() { return late_; }
+  const LateNotices& late() const { return late_; }
   AtLost TakeAtLost() { return std::exchange(at_lost_, {}); }  // of the last. A batch has at most one Lost.
   Tally* tally() { return tally_ ? &*tally_ : nullptr; }       // only if each association is committed by itself
   Status Acceptance(Ticket ticket) const;                      // kTimedOut while it is open

@@ -9,10 +9,11 @@
 
 namespace hitless::client {
 
-// The failure notices of ended lineages that the application has taken amid an ownership in which it commits by itself.
+// The failure notices of ended lineages that the application has taken amid an ownership.
 //
-// It discards its uncommitted work at Deposed and at Lost, so it is done with such a notice only once a commit has
-// consumed that. No mailbox has them, so its next commit consumes them all, whatever its progress names.
+// If it commits by itself, it discards its uncommitted work at Deposed and at Lost, so it is done with such a notice
+// only once a commit has consumed that. No mailbox has them, so its next commit consumes them all, whatever its
+// progress names. With auto_commit it discards nothing, and is done with one at its next Receive or commit.
 class LateNotices {
  public:
   struct Notice {
@@ -25,7 +26,11 @@ class LateNotices {
     associations_.insert(event.association());
     notices_.push_back({lineage, std::move(event)});
   }
+  void OnTakenWithAutoCommit(const Lineage& lineage, Event event) { in_hand_.push_back({lineage, std::move(event)}); }
+  void OnAutoCommit() { in_hand_.clear(); }
+  bool awaits_auto_commit() const { return !in_hand_.empty(); }
   void OnCommit(Ticket ticket) {
+    in_hand_.clear();
     for (auto each = notices_.rbegin(); each != notices_.rend() && each->commit == 0; ++each) each->commit = ticket;
   }
   // The application keeps the commits up to that one.
@@ -51,8 +56,9 @@ class LateNotices {
   }
 
   // Of all that the application is not done with, the oldest first.
-  size_t size() const { return coming_again_.size() + notices_.size(); }
+  size_t size() const { return coming_again_.size() + notices_.size() + in_hand_.size(); }
   const Notice& at(size_t index) const {
+    if (awaits_auto_commit()) return in_hand_.at(index);
     return index < coming_again_.size() ? coming_again_[index] : notices_.at(index - coming_again_.size());
   }
   bool Has(const Event& event) const {
@@ -68,6 +74,7 @@ class LateNotices {
  private:
   std::deque<Notice> coming_again_;
   std::deque<Notice> notices_;
+  std::deque<Notice> in_hand_;  // With auto_commit, it stands in place of those two.
   absl::flat_hash_set<Association> associations_;
 };
 

@@ -108,7 +108,7 @@ TEST_F(Lineages, OrderThatHasNoAnswerAtLostIsCancelled) {
 // The spool waits for a machine, and the library holds back a message and the notice of a send.
 class HeldForTheSeal : public Spools {
  protected:
-  HeldForTheSeal() {
+  explicit HeldForTheSeal(bool auto_commit = false) : Spools(auto_commit) {
     application->Drain();
     a().replica->Arrive(id, "one");
     Run();
@@ -224,6 +224,35 @@ TEST_F(LateNotice, IsWithdrawnOnceItHasComeAgain) {
   AfterADeposition();
   Run(300ms);
   Kill(*application);
+  EXPECT_THAT(SetAside(), IsEmpty());
+}
+
+class LateNoticeWithAutoCommit : public HeldForTheSeal {
+ protected:
+  LateNoticeWithAutoCommit() : HeldForTheSeal(/*auto_commit=*/true) {
+    Together([&] { b().Spool(now, kFirst, {1}, wal, /*exact=*/false); });
+    EXPECT_THAT(application->Receive(), Contains(HasSubstr("accepted")));
+    Run(300ms);
+  }
+};
+
+TEST_F(LateNoticeWithAutoCommit, IsSetAsideIfTheApplicationDiesBeforeItsNextReceive) {
+  Succeed();
+  EXPECT_THAT(SetAside(), ElementsAre("accepted for port 2905"));
+}
+
+TEST_F(LateNoticeWithAutoCommit, IsWithdrawnAtTheNextReceive) {
+  EXPECT_TRUE(application->core.readable());
+  EXPECT_THAT(application->Drain(), Not(Contains(HasSubstr("accepted"))));
+  Run(300ms);
+  Succeed();
+  EXPECT_THAT(SetAside(), IsEmpty());
+}
+
+TEST_F(LateNoticeWithAutoCommit, IsWithdrawnAtACommit) {
+  ASSERT_EQ(application->Commit({}, "has it"), Status::kOk);
+  Run(300ms);
+  Succeed();
   EXPECT_THAT(SetAside(), IsEmpty());
 }
 

@@ -46,8 +46,8 @@ class Spools : public Lineages {
   static constexpr Duration kForRelease = 120ms;
   static constexpr Lineage kThird{.cluster_id = 1, .first_epoch = {9}};
 
-  Spools() {
-    Begin({.auto_commit = false});
+  explicit Spools(bool auto_commit = false) {
+    Begin({.auto_commit = auto_commit});
     Run(frame::kRoleInterval);  // The first commit is freed.
   }
 

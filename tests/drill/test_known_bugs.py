@@ -150,6 +150,7 @@ OUTSIDE_SCRIPTS = [
     mended("finished_notices_stay_listed"),
     mended("flapping_asp"),
     mended("fleet_reload_refuses_password"),
+    mended("former_exec_drops_its_earlier_sends"),
     mended("go_reader_ends_anothers_work"),
     mended("go_reader_ends_anothers_work", "--follower"),
     mended("go_readers"),

@@ -281,13 +281,16 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [filling-wal-passes-for-damage](bug-filling-wal-passes-for-damage.md): Without `wal.always`, a WAL that was filling passes for damage.
 - [forced-drain-waits-for-a-hung-close](bug-forced-drain-waits-for-a-hung-close.md): A forced drain waits for ever for a leg that is closing at a hung backend.
+- [former-owners-copies-have-no-peer](bug-former-owners-copies-have-no-peer.md): The parked copies of a former owner name no peer.
 - [orderly-stop-lists-sends-twice](bug-orderly-stop-lists-sends-twice.md): An orderly stop of `hitless exec` lists each held send twice.
+- [third-twin-repeats-notices](bug-third-twin-repeats-notices.md): With three twins, a hand-over can repeat failure notices.
 
 ### Partly mended
 
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
 - [audit-aborts-a-sound-primary](bug-audit-aborts-a-sound-primary.md): The audit aborted a primary, and a last machine never started.
+- [auto-commit-loses-late-notices](bug-auto-commit-loses-late-notices.md): With `auto_commit`, a late notice died with the owner that had just taken it.
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
 - [blame-outlasts-the-repair](bug-blame-outlasts-the-repair.md): A mended port stayed blamed for one more hold-down.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
@@ -575,6 +578,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forgotten-hole-waits-five-seconds](bug-forgotten-hole-waits-five-seconds.md): One fault could make a hole that waited for 5 s.
 - [forgotten-verdicts](bug-forgotten-verdicts.md): A broken port was forgotten, and the pair said "protected".
 - [former-arbiter-returns](bug-former-arbiter-returns.md): A standby that had agreed to a restoration took over in the former store.
+- [former-exec-drops-its-earlier-sends](bug-former-exec-drops-its-earlier-sends.md): A former owner under `hitless exec` dropped its last copies.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
 - [fragments-split-with-a-given-up-machine](bug-fragments-split-with-a-given-up-machine.md): A message that was split with a given-up machine was lost.
 - [full-list-is-fed-twice](bug-full-list-is-fed-twice.md): Feeding a full list delivered some messages twice.

@@ -7,3 +7,5 @@
 **Fix.** Both ask `DiskBudget::RoomToHold`: a segment and its successor, with a margin, and no less than `wal.slack`. With a full backlog on disks of 256 MB the pair now says "protected", and a power cut then loses nothing.
 
 **Test.** `SmallDisks.PassTheirTrialWithAllThatTheyTake`.
+
+**A bug of the fix.** The gateway worked its reserve for a backlog out from the trial's room, so the smaller room left it none. `disks.full_disk_behind_a_backlog` failed in 7 runs of 7. The reserve now goes by what is held.

@@ -104,9 +104,10 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void NoteRevealed(const pair::Revealed& note) override { revealed_.Write(note); }
   void PreserveWal(uint64_t segment) override { wal_.Preserve(segment); }
   void TryDisk(size_t room) override {
-    // Tables and checkpoints count for the reserve, but a disk without that much room for them is still fit.
-    const size_t for_tables = 3 * node_.copies().front()->standing_bytes();
-    wal_.Restock(node_.stopping(), room - std::min(room, config_.node.wal_slack) + for_tables);
+    // The reserve is for a backlog, its answers and a new snapshot. A disk without that much room is still fit.
+    const log::Replica& copy = *node_.copies().front();
+    const size_t held = copy.associations.inbound_bytes() + copy.associations.outbound_bytes();
+    wal_.Restock(node_.stopping(), 3 * (held + copy.standing_bytes()));
     disk_trials_.Push(room);
   }
   void OrderSpool(spool::Order order) override {

@@ -283,6 +283,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forced-drain-waits-for-a-hung-close](bug-forced-drain-waits-for-a-hung-close.md): A forced drain waits for ever for a leg that is closing at a hung backend.
 - [former-owners-copies-have-no-peer](bug-former-owners-copies-have-no-peer.md): The parked copies of a former owner name no peer.
 - [orderly-stop-lists-sends-twice](bug-orderly-stop-lists-sends-twice.md): An orderly stop of `hitless exec` lists each held send twice.
+- [planned-restart-sets-requests-aside](bug-planned-restart-sets-requests-aside.md): A planned restart once set two open Diameter requests aside.
 - [third-twin-repeats-notices](bug-third-twin-repeats-notices.md): With three twins, a hand-over can repeat failure notices.
 
 ### Partly mended

@@ -25,7 +25,7 @@ struct Copy {
   bool is_partial = false;
   bool is_salvaged = false;  // These two are as in Head.
   std::optional<uint64_t> loss_ends_at;
-  LogStamp revealed;  // as in Origin
+  LogStamp revealed;             // as in Origin
   std::vector<MachineId> maker;  // as in Head
   LogStamp went_on_from;         // likewise
   const Deletions* deletions = nullptr;

@@ -88,7 +88,7 @@ struct Head {
   std::vector<MachineId> maker;  // the names of the machine that had the copy. Version 3.0.0 wrote none.
   LogStamp
       went_on_from;  // Its machine became primary with an earlier epoch's log up to here. Zero if that is not known.
-  bool has_holes = false;        // Only read.
+  bool has_holes = false;  // Only read.
 
   std::span<const mailbox::Seal> seals() const { return origin ? origin->seals : std::span<const mailbox::Seal>(); }
   mailbox::DeliveryNumber offered() const { return origin ? origin->offered : summary.committed; }

@@ -60,9 +60,9 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   // Whichever is primary is side B in it. One without it waits only for a mate that it reaches, or while either claims
   // to have more.
   std::optional<Roll> roll;
-  uint64_t spooled_index = 0;           // that the next copy has reached. Zero, as in a spool of version 2.0.0.
-  LogStamp spooled_revealed;            // likewise
-  spool::NamedCommits spooled_commits;  // likewise
+  uint64_t spooled_index = 0;            // that the next copy has reached. Zero, as in a spool of version 2.0.0.
+  LogStamp spooled_revealed;             // likewise
+  spool::NamedCommits spooled_commits;   // likewise
   std::vector<MachineId> spooled_maker;  // likewise
   bool has_spares = false;
   bool has_old_mate = false;

@@ -327,7 +327,9 @@ void Timers(A& a) {
   if (a.withholds) a.tries = std::min(a.tries, 2);
   if (a.state >= kUp) {
     most_tries = std::max<double>(most_tries, a.tries);
-    if (a.tries == 11 && ++count["gave_up"] < 20) fprintf(stderr, "GAVE UP %lx port %d state %d path %d sent %ld peer_closes %d\n", a.key(), a.port, a.state, a.path, a.sent, a.peer_closes);
+    if (a.tries == 11 && ++count["gave_up"] < 20)
+      fprintf(stderr, "GAVE UP %lx port %d state %d path %d sent %ld peer_closes %d\n", a.key(), a.port, a.state,
+              a.path, a.sent, a.peer_closes);
   }
   if (a.state != kUp) return Emit(a, a.control);
   for (long i = 0; i < a.sent; ++i) Lose(a, a.out[i]);
@@ -398,7 +400,8 @@ int main(int, char** argv) {
       if (A& a = all[rnd() % all.size()]; a.state == kUp) a.closing = true, Touch(a);
     for (abort_credit += (now - before) * aborts; abort_credit >= 1; --abort_credit)
       if (A& a = all[rnd() % all.size()]; a.state == kUp) Emit(a, Chunk(6, 0, "")), End(a, "own_aborts");
-    for (timer_credit += std::min(1.0, (now - before) / std::max(0.02, all.size() / 5e5)) * all.size(); timer_credit >= 1; --timer_credit)
+    for (timer_credit += std::min(1.0, (now - before) / std::max(0.02, all.size() / 5e5)) * all.size();
+         timer_credit >= 1; --timer_credit)
       Timers(all[hand++ % all.size()]);
     static std::deque<A*> line;
     for (A* a : std::exchange(dirty, {})) line.push_back(a);

@@ -93,8 +93,8 @@ class Application final : public Program, private Random {
   TransactionNumber head_ = 0;
   TableBook::Copy table_;
   mailbox::Share share_;
-  std::map<client::Association, uint16_t> streams_;  // of those that are up
-  std::vector<client::Event> consumed_;              // since the last commit
+  std::map<client::Association, uint16_t> streams_;            // of those that are up
+  std::vector<client::Event> consumed_;                        // since the last commit
   std::deque<std::pair<client::Ticket, client::Event>> late_;  // each with the commit that consumes it, if any
   std::vector<client::Association> to_write_;
   std::deque<Unaccepted> unaccepted_;

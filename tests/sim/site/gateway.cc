@@ -203,17 +203,6 @@ void Gateway::OnResumed() {
   for (const Action& effect : std::exchange(held_, {})) effect();
 }
 
-template <typename Function>
-void Gateway::Do(Effect effect, Function function) {
-  const WorkMeter::Exemption exemption;
-  if (!holding_ && trap_ && (trap_->effect == effect || trap_->effect == Effect::kAny)) holding_ = --trap_->count == 0;
-  if (holding_) {
-    held_.push_back(std::move(function));
-  } else {
-    function();
-  }
-}
-
 void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
   Post(Source::kPeers, [this, route, packet = std::move(packet)] {
     const sctp::Datagram datagram{route, packet};

@@ -139,4 +139,15 @@ class Gateway final : public Program, private node::Environment {
   std::unique_ptr<node::Node> node_;
 };
 
+template <typename Function>
+void Gateway::Do(Effect effect, Function function) {
+  const WorkMeter::Exemption exemption;
+  if (!holding_ && trap_ && (trap_->effect == effect || trap_->effect == Effect::kAny)) holding_ = --trap_->count == 0;
+  if (holding_) {
+    held_.push_back(std::move(function));
+  } else {
+    function();
+  }
+}
+
 }  // namespace hitless::sim
